@@ -7,7 +7,11 @@ Found by a model tester. Cases: `concurrency/read_after_write_step_sees_half_tra
 **Cause.** `ReadValidator` skipped every step after the first write or lock, and every write on one shard.
 
 **Fix.** Each step that scans rows which the statement neither writes nor locks (`SCANS_UNLOCKED_ROWS`) is validated against all others. A statement with several steps has a
-savepoint in a transaction block, and a validated autocommit write runs in a transaction. If a write lies between two reads, the next attempt keeps its cut across it.
+savepoint in a transaction block, and a validated autocommit write runs in a transaction.
+
+**Regression.** At first, a repeated attempt held all commits across a write between two reads. With a busy row the write waited for a held commit, so the statement took over 20 s and stalled other
+clients for 5 to 9 s (`review-sql/read_write_read_statement_starves`). Now `CutExport` copies the held cut into exported snapshots for the reads, and the write ends the hold. Only a second write, or a read of
+the transaction's own rows, needs the hold across a write. It is then given up when that write is slow.
 
 **Wrong guess.** The first fix exempted every step that scans only its own target, because PostgreSQL shows such rows in their newest version. It never shows rows that were inserted after
 the snapshot, though, and a second model tester got unequal counts from two DELETEs (`review-sql/write_steps_see_half_of_inserts`). Those steps are now validated too, with two exceptions:

@@ -108,8 +108,7 @@ final class Dispatcher {
   }
 
   private boolean needsTransaction(int shardId, ShardCall call) {
-    return transaction != null
-        && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
+    return transaction != null && !round.readsExport && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
   }
 
   private CompletableFuture<Optional<Result>> executeWithPortal(

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.proxy.transaction.CutExport;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Result;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -59,6 +60,9 @@ final class ReadValidator {
     /** Set if the round needs no validation as long as it finds its one row. */
     private boolean expectsKeyedRow;
 
+    /** Whether the round reads an exported snapshot, and so must run outside the transaction. */
+    boolean readsExport;
+
     /** Set if the round must agree only with itself. */
     private @Nullable ReadValidator ownValidator;
 
@@ -98,6 +102,11 @@ final class ReadValidator {
   private @Nullable ReadPlan plan;
 
   private @Nullable CompletableFuture<Cut> cut;
+
+  /** See {@link ReadPlan#exportsHeldCut}. */
+  private @Nullable CompletableFuture<Cut> exportedCut;
+
+  private boolean hasAbandonedCut;
   private Set<Integer> heldShardIds = Set.of();
   private @Nullable ShardStatement firstStatement;
   private @Nullable Object lastKey;
@@ -117,6 +126,7 @@ final class ReadValidator {
 
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
+ private boolean writesAfterWrite;
   private int savepointIndex = NO_SAVEPOINT;
 
   ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
@@ -139,7 +149,8 @@ final class ReadValidator {
             && !call.isWholeStatement()
             && (round.transaction == null || !round.transaction.hasSingleSnapshot());
     boolean isScatter = round.shardIds.size() > 1;
-    boolean keepsCut = cut != null && plan != null && plan.readsAfterWrite();
+    int heldWriteMillis = plan == null ? 0 : plan.heldWriteMillis();
+    boolean keepsCut = cut != null && heldWriteMillis > 0;
     Effects effects = statement.effects();
     boolean scansUnlockedRows = effects.hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS);
     // A locked row stays as it is, so a statement can as well begin once it has that row.
@@ -160,11 +171,14 @@ final class ReadValidator {
     } else {
       if (!keepsCut && (writes || hasWritten && scansRows)) {
         // The cut must hold neither the statement's own commit, nor one that it waits for.
-        releaseCut();
+ releaseHold();
       }
       if (scansRows && isScatter) {
         round.scope = startSeparateRound(round, shardId, statement, writes);
       }
+    }
+    if (writes && cut != null && heldWriteMillis > 0) {
+      cut.thenCompose(_ -> client.scheduleDelay(heldWriteMillis)).thenRun(() -> abandonCut(round));
     }
     if (writes && round.canBeRejected) {
       createSavepoint(round.transaction);
@@ -262,7 +276,7 @@ final class ReadValidator {
     tables = TableSet.EMPTY;
     earlierTables = TableSet.EMPTY;
     roundCount = 0;
-    hasWrittenAfterRead = false; hasScannedUnlockedRows = false; }
+    hasWrittenAfterRead = false; hasAbandonedCut = false; hasScannedUnlockedRows = false; }
 
   /** An implicit transaction needs none, since a failure rolls it back. */
   void createSavepoint(@Nullable Transaction transaction) {
@@ -281,17 +295,28 @@ final class ReadValidator {
     return System.nanoTime() - startNanos;
   }
 
-  /** Returns what the next attempt's cut must cover. */
-  ReadPlan describeReads() {
-    long holdMillis = 2 * TimeUnit.NANOSECONDS.toMillis(getElapsedNanos());
-    return new ReadPlan(
+  /**
+   * Returns what the next attempt's cut must cover.
+   *
+   * @param ownTables those that the transaction wrote before the statement
+   */
+  ReadPlan describeReads(TableSet ownTables) {
+    ReadPlan previous = plan == null ? ReadPlan.EMPTY : plan;
+    int holdMillis =
+        Math.clamp(
+            2 * TimeUnit.NANOSECONDS.toMillis(getElapsedNanos()), MIN_HOLD_MILLIS, MAX_HOLD_MILLIS);
+    boolean holdsAcrossWrites =
+        writesAfterWrite
+            || (readsAfterWrite || previous.readsAfterWrite()) && ownTables.intersects(tables);
+    return previous.union(
+        new ReadPlan(
             tables,
             roundCount > 1,
             hasValidatedWrite || readsAfterWrite,
             readsAfterWrite,
-            Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
-            0)
-        .union(plan == null ? ReadPlan.EMPTY : plan);
+            holdsAcrossWrites ? holdMillis : 0,
+            holdMillis,
+            0));
   }
 
   /** Lets the next executions of the statement start with the cut that this attempt needed. */
@@ -320,6 +345,22 @@ final class ReadValidator {
   }
 
   void releaseCut() {
+    releaseHold();
+    if (exportedCut != null) {
+      exportedCut.thenAccept(Cut::release);
+      exportedCut = null;
+    }
+  }
+
+  /** A slow write probably waits for a held commit. The later rounds read the current state. */
+  private void abandonCut(Round write) {
+    if (!write.end.isDone() && cut != null) {
+      hasAbandonedCut = true;
+      releaseCut();
+    }
+  }
+
+  private void releaseHold() {
     if (cut != null) {
       cut.thenAccept(Cut::release);
       cut = null;
@@ -337,9 +378,7 @@ final class ReadValidator {
                 : new ReadPlan(
                     statement.effects().getAccessedTables(),
                     false,
-                    writes,
-                    false,
-                    plan.holdMillis(),
+                    writes, false, 0, plan.holdMillis(),
                     0));
     round.ownValidator = validator;
     round.end.thenRun(validator::releaseCut);
@@ -357,6 +396,7 @@ final class ReadValidator {
     buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
     hasValidatedWrite |= writes;
     readsAfterWrite |= hasWrittenAfterRead;
+ writesAfterWrite |= writes && hasWrittenAfterRead;
     // A call in progress was sent with the narrower scope, so it cannot report these tables.
     CompletableFuture<Void> start =
         tables.equals(previousTables)
@@ -370,7 +410,7 @@ final class ReadValidator {
       startCut(round, statement);
     }
     ReadPlan current = plan;
-    if (current != null && !coversRound(current, writes)) {
+    if (current != null && !hasAbandonedCut && !coversRound(current, writes)) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
     round.canBeRejected =
@@ -381,7 +421,9 @@ final class ReadValidator {
     BucketSet scopeBuckets = buckets;
     TableSet scopeEarlierTables = earlierTables;
     boolean isLastStep =
-        current == null || !current.hasSeveralRounds() || writes && !current.readsAfterWrite();
+        current == null || !current.hasSeveralRounds() || writes && current.heldWriteMillis() == 0;
+ round.readsExport = !writes && exportedCut != null;
+ CompletableFuture<Cut> source = round.readsExport ? exportedCut : cut;
     if (writes && isLastStep && cut != null) {
       // The write can wait for a transaction whose commit another shard holds.
       List<Integer> writtenShardIds = round.shardIds.isEmpty() ? List.of(shardId) : round.shardIds;
@@ -389,7 +431,7 @@ final class ReadValidator {
       start = start.thenAcceptBoth(taken, (_, held) -> held.retainShards(writtenShardIds));
     }
     return start
-        .thenCombine(cut == null ? completedFuture(0L) : cut.thenApply(Cut::getId), (_, id) -> id)
+        .thenCombine(source == null ? completedFuture(0L) : source.thenApply(Cut::getId), (_, id) -> id)
         .thenApply(
             cutId ->
                 new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep, scopeBuckets));
@@ -443,11 +485,20 @@ final class ReadValidator {
                     isBrief ? current.briefHoldMillis() : current.holdMillis(),
                     isBrief))
             .whenComplete((_, _) -> cutNanos = getElapsedNanos());
+    if (current.exportsHeldCut()) {
+      List<Integer> availableShardIds =
+          shardIds.stream().filter(id -> client.getOutageNanos(id) < 0).toList();
+      CompletableFuture<Cut> exported =
+          cut.thenCompose(
+              held -> CutExport.exportCut(client, held, availableShardIds, current.tables()));
+      exportedCut = exported;
+      // No write may end the hold before the export.
+      cut = cut.thenCombine(exported, (held, _) -> held);
+    }
   }
 
   private boolean coversRound(ReadPlan current, boolean writes) {
-    return cut != null
-        && current.tables().containsAll(tables)
+    return (cut != null || !writes && exportedCut != null) && (!writesAfterWrite || current.heldWriteMillis() > 0) && current.tables().containsAll(tables)
         && (roundCount == 1 || current.hasSeveralRounds())
         && (!writes || current.writes())
         && (!readsAfterWrite || current.readsAfterWrite());

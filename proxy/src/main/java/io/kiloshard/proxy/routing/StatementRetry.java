@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
@@ -19,11 +21,14 @@ final class StatementRetry<T> {
 
   private final SessionGateway session;
   private final Supplier<CompletableFuture<T>> attempt;
-  private int attemptCount;
+  private final TableSet ownTables;
+private int attemptCount;
 
   private StatementRetry(SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
     this.session = session;
     this.attempt = attempt;
+    Transaction transaction = session.getTransaction();
+    ownTables = transaction == null ? TableSet.EMPTY : transaction.getWrittenTables();
   }
 
   static <T> CompletableFuture<T> runAttempts(
@@ -60,7 +65,7 @@ final class StatementRetry<T> {
     }
     boolean staysOptimistic =
         attemptCount == 1 && !reads.hasPlan() && reads.getElapsedNanos() < SHORT_STATEMENT_NANOS;
-    ReadPlan plan = staysOptimistic ? null : reads.describeReads();
+    ReadPlan plan = staysOptimistic ? null : reads.describeReads(ownTables);
     return undoAttempt(statement, error)
         .thenCompose(
             _ ->

@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
  * @param hasSeveralRounds whether it reads again after its first replies
  * @param writes whether it writes in or between the validated steps
  * @param readsAfterWrite whether a write lies between two of those steps
+ * @param heldWriteMillis if not 0, a step after a write cannot read an exported snapshot. Commits
+ *     then stay held across each write that ends within this time
  * @param holdMillis how long its reads may take
  * @param briefHoldMillis if not 0, the shards hold commits for at most this long instead of
  *     exporting snapshots
@@ -17,10 +19,9 @@ public record ReadPlan(
     TableSet tables,
     boolean hasSeveralRounds,
     boolean writes,
-    boolean readsAfterWrite,
-    int holdMillis,
+    boolean readsAfterWrite, int heldWriteMillis, int holdMillis,
     int briefHoldMillis) {
-  public static final ReadPlan EMPTY = new ReadPlan(TableSet.EMPTY, false, false, false, 0, 0);
+  public static final ReadPlan EMPTY = new ReadPlan(TableSet.EMPTY, false, false, false, 0, 0, 0);
 
   private static final long MIN_BRIEF_HOLD_MILLIS = 5;
   private static final long MAX_BRIEF_HOLD_MILLIS = 250;
@@ -43,9 +44,13 @@ public record ReadPlan(
         tables,
         hasSeveralRounds,
         writes,
-        readsAfterWrite,
-        holdMillis,
+        readsAfterWrite, heldWriteMillis, holdMillis,
         isBrief ? (int) limitMillis : 0);
+  }
+
+  /** Whether its reads use exported snapshots, so that its first write can end the hold. */
+  public boolean exportsHeldCut() {
+    return readsAfterWrite && heldWriteMillis == 0;
   }
 
   public ReadPlan union(ReadPlan other) {
@@ -53,7 +58,7 @@ public record ReadPlan(
         tables.union(other.tables),
         hasSeveralRounds || other.hasSeveralRounds,
         writes || other.writes,
-        readsAfterWrite || other.readsAfterWrite,
+        readsAfterWrite || other.readsAfterWrite, heldWriteMillis > 0 ? heldWriteMillis : other.heldWriteMillis,
         Math.max(holdMillis, other.holdMillis),
         0);
   }

@@ -20,7 +20,7 @@ class ReadPlanTest {
   void holdsCommitsOnlyForOneReadOfAtMostTwiceItsCutsDuration(
       boolean hasSeveralRounds, boolean writes, int cutMillis, int readMillis, int expectedMillis) {
     ReadPlan plan =
-        new ReadPlan(TableSet.ALL, hasSeveralRounds, writes, false, 100, 0)
+        new ReadPlan(TableSet.ALL, hasSeveralRounds, writes, false, 0, 100, 0)
             .adaptToDurations(
                 TimeUnit.MILLISECONDS.toNanos(cutMillis),
                 TimeUnit.MILLISECONDS.toNanos(readMillis));

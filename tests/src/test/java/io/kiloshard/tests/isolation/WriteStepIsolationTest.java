@@ -111,6 +111,31 @@ class WriteStepIsolationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "BEGIN; SELECT pg_advisory_xact_lock(7)"})
+  void readsAroundWriteOfBusyRowFinish(String preamble) throws Exception {
+    String sql =
+        """
+        WITH taken AS (UPDATE savings SET visits = visits + 1
+          WHERE id = %1$d AND EXISTS (SELECT FROM accounts WHERE id = %2$d) RETURNING id)
+        SELECT count(*) FROM taken, accounts WHERE accounts.id = %3$d"""
+            .formatted(bank.getKey(0), bank.getKey(1), bank.getKey(2));
+    bank.runBeside(
+        connection ->
+            executeSql(
+                connection,
+                "BEGIN",
+                Bank.formatUpdate("savings", bank.getKey(0), 1),
+                Bank.formatUpdate("accounts", bank.getKey(2), -1),
+                "COMMIT"),
+        5,
+        connection -> {
+          executeSql(connection, "SET statement_timeout = '15s'", preamble);
+          assertThat(queryLong(connection, sql)).isOne();
+          executeSql(connection, "COMMIT");
+        });
+  }
+
   @Test
   void transfersInOneStatementDoNotRejectEachOther() throws Exception {
     Bank.Task transfer =
