@@ -8,4 +8,6 @@ to each shard that has written a table with deferrable triggers under other sett
 **COPY's defaults and EXECUTE's arguments** travelled as text in the session's DateStyle and `extra_float_digits`, which moved a time by 3.5 hours (IST) and cut digits. Under such settings they are
 now printed by `kiloshard.format_exact`.
 
+**Several `set_config` calls in one SELECT** had all their arguments evaluated first, so `current_setting` in a later one missed an earlier change. Such calls now run one by one.
+
 **Test.** `session-settings.sql` in `WriteScriptTest`.

@@ -23,7 +23,7 @@ the snapshot, though, and a second model tester got unequal counts from two DELE
 **Still open.** The second exception also covers a later write of *other* rows of the locked table, which the proxy cannot tell apart. Validating it would starve contended queues.
 `WriteStepIsolationTest.writeAfterLockOfSameTableSeesBothInsertsOrNone` shows it, and is expected to fail.
 
-**Cost.** A savepoint and its release for such statements in a transaction block, and a cut beside concurrent commits on their tables. Under contention for rows that an early step does not name by a key, they can get `40001`. The flag stays in the proxy, because
+**Cost.** A savepoint and its release for such statements in a transaction block, and a cut beside concurrent commits on their tables. Under contention for rows that an early step does not name by a key, they can get `40001`. The flag has a protocol field of its own, because
 agents of the earlier release reject unknown flags.
 
 **Test.** `WriteStepIsolationTest`.

@@ -11,6 +11,7 @@ import io.kiloshard.protocol.wire.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -18,10 +19,10 @@ import java.util.Set;
 public final class StatementCodec {
   private static final EnumMapping<ShardStatement.Access, Values.ShardStatement.Access> ACCESSES =
       new EnumMapping<>(ShardStatement.Access.class, Values.ShardStatement.Access.class);
-  private static final Set<Effects.Flag> SENT_FLAGS =
+  private static final Set<Effects.Flag> LISTED_FLAGS =
       EnumSet.complementOf(EnumSet.of(Effects.Flag.SCANS_UNLOCKED_ROWS));
   private static final EnumMapping<Effects.Flag, Values.Effects.Flag> FLAGS =
-      new EnumMapping<>(Effects.Flag.class, SENT_FLAGS, Values.Effects.Flag.class);
+      new EnumMapping<>(Effects.Flag.class, LISTED_FLAGS, Values.Effects.Flag.class);
 
   private StatementCodec() {}
 
@@ -67,17 +68,22 @@ public final class StatementCodec {
     ifPresent(effects.readTables(), tables -> builder.setReadTables(encodeTables(tables)));
     ifPresent(effects.writtenTables(), tables -> builder.setWrittenTables(encodeTables(tables)));
     effects.flags().stream()
-        .filter(SENT_FLAGS::contains)
+        .filter(LISTED_FLAGS::contains)
         .forEach(flag -> builder.addFlags(FLAGS.encodeValue(flag)));
+    builder.setScansUnlockedRows(effects.hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS));
     ifPresent(effects.rowTarget(), row -> builder.setRowTarget(RowTargetCodec.encodeTarget(row)));
     return builder.build();
   }
 
   private static Effects decodeEffects(Values.Effects effects) {
+    var flags = new HashSet<>(mapList(effects.getFlagsList(), FLAGS::decodeValue));
+    if (effects.getScansUnlockedRows()) {
+      flags.add(Effects.Flag.SCANS_UNLOCKED_ROWS);
+    }
     return new Effects(
         effects.hasReadTables() ? decodeTables(effects.getReadTables()) : null,
         effects.hasWrittenTables() ? decodeTables(effects.getWrittenTables()) : null,
-        Set.copyOf(mapList(effects.getFlagsList(), FLAGS::decodeValue)),
+        flags,
         effects.hasRowTarget() ? RowTargetCodec.decodeTarget(effects.getRowTarget()) : null);
   }
 

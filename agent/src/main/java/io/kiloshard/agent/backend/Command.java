@@ -1,7 +1,5 @@
 package io.kiloshard.agent.backend;
 
-import io.netty.buffer.ByteBufUtil;
-import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
@@ -9,8 +7,10 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.core.shard.WriteScope;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,9 +24,9 @@ public final class Command {
   public static final int MAX_RESULT_BYTES = 128 << 20;
 
   /** With a spool, the rows that arrive after this many bytes go there. */
- private static final int MAX_UNSPOOLED_BYTES = 512 << 10;
+  private static final int MAX_UNSPOOLED_BYTES = 512 << 10;
 
-private static final byte[] NO_BYTES = {};
+  private static final byte[] NO_BYTES = {};
 
   /** Null for a command that continues a suspended portal. */
   final @Nullable ShardStatement statement;
@@ -50,9 +50,9 @@ private static final byte[] NO_BYTES = {};
   private byte[] rowData = NO_BYTES;
   private int rowDataLength;
   private int rowCount;
- private @Nullable SpoolFile spool;
- private long spooledBytes;
- private int spooledRowCount;
+  private @Nullable SpoolFile spool;
+  private long spooledBytes;
+  private int spooledRowCount;
   private boolean overflowed;
   private List<SqlException> notices = List.of();
 
@@ -178,7 +178,8 @@ private static final byte[] NO_BYTES = {};
       return;
     }
     if (spool != null && !overflowed && rowDataLength >= MAX_UNSPOOLED_BYTES) {
-      if (spool.tryAppend(new RowBatch(ByteBufUtil.getBytes(source, index, length), 0, length, count))) {
+      if (spool.tryAppend(
+          new RowBatch(ByteBufUtil.getBytes(source, index, length), 0, length, count))) {
         spooledBytes += length;
         spooledRowCount += count;
         return;

@@ -1,7 +1,5 @@
 package io.kiloshard.agent.runtime;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -11,6 +9,7 @@ import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.metadata.MetadataStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +41,13 @@ public final class AgentContext {
 
   private static final long MAX_SPOOL_BYTES = 16L << 30;
 
-private final ClusterConfig config;
+  private final ClusterConfig config;
   private final String name;
   private final List<EventLoop> eventLoops;
   private final ControlClient controlClient;
   private final MetadataStore metadataStore;
   private final MeterRegistry meterRegistry;
- private final SpoolFile.Storage spoolStorage;
+  private final SpoolFile.Storage spoolStorage;
   private final AtomicLongArray cacheRequestCounts = new AtomicLongArray(Buckets.COUNT);
   private final ControlMethods controlMethods = new ControlMethods();
   private final PartnerCounters partnerCounters = new PartnerCounters();
@@ -69,7 +69,9 @@ private final ClusterConfig config;
     this.eventLoops = eventLoops;
     this.controlClient = controlClient;
     this.metadataStore = metadataStore;
-    this.meterRegistry = meterRegistry; spoolStorage = new SpoolFile.Storage(config.getNodeDirectory(name), new AtomicLong(MAX_SPOOL_BYTES));
+    this.meterRegistry = meterRegistry;
+    spoolStorage =
+        new SpoolFile.Storage(config.getNodeDirectory(name), new AtomicLong(MAX_SPOOL_BYTES));
     routingTable = config.createInitialRoutingTable();
   }
 
@@ -114,9 +116,11 @@ private final ClusterConfig config;
   }
 
   /** Returns the disk space for rows that PostgreSQL has sent, and no proxy has fetched yet. */
- public SpoolFile.Storage getSpoolStorage() { return spoolStorage; }
+  public SpoolFile.Storage getSpoolStorage() {
+    return spoolStorage;
+  }
 
-public MeterRegistry getMeterRegistry() {
+  public MeterRegistry getMeterRegistry() {
     return meterRegistry;
   }
 

@@ -57,7 +57,8 @@ public interface TransactionControl {
   void finishPrepared(PreparedName name, boolean commit);
 
   /**
-   * Rolls back a transaction that has not begun to commit. Its requests fail with {@code error}.
+   * Ends a transaction's wait with {@code error}. A statement of a transaction block fails alone.
+   * Otherwise the transaction is rolled back, unless it has begun to commit.
    */
   void abortTransaction(TransactionId id, SqlException error);
 }

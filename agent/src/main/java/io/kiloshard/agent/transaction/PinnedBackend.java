@@ -190,7 +190,11 @@ final class PinnedBackend {
         .thenApply(
             backend -> {
               hasInheritedSearchPath = backend.hasRecordedSearchPath();
-              lease = new Lease(backend, new TransactionSettings(backend), new Portals());
+              lease =
+                  new Lease(
+                      backend,
+                      new TransactionSettings(backend),
+                      new Portals(shard.runtime().getAgent().getSpoolStorage()));
               return lease;
             });
   }
@@ -199,6 +203,10 @@ final class PinnedBackend {
     Lease current = lease;
     if (current == null) {
       return createFailure(Transaction.createUnknownError());
+    }
+    ShardReply spooled = current.portals().takeSpooledBatch(current.backend(), portalId);
+    if (spooled != null) {
+      return CompletableFuture.completedFuture(spooled);
     }
     Command command =
         current.portals().limitCommand(new Command(null, Parameters.EMPTY), portalId, rowLimit);
@@ -251,6 +259,7 @@ final class PinnedBackend {
     stopReportMonitor();
     Backend backend = lease.backend();
     lease.settings().endTransaction();
+    lease.portals().discardAllRows();
     lease = null;
     hasImportedSnapshot = false;
     if (backend.isInTransaction()) {
@@ -480,9 +489,11 @@ final class PinnedBackend {
         command.hasOverflowed()
             ? PendingStatement.createOverflowError(SqlState.PROGRAM_LIMIT_EXCEEDED)
             : findError(request, outcome);
-    return error != null
-        ? new Failed(error)
-        : current.portals().finishBatch(current.backend(), portalId, command);
+    if (error != null) {
+      current.portals().discardRows(portalId);
+      return new Failed(error);
+    }
+    return current.portals().finishBatch(current.backend(), portalId, command);
   }
 
   /** Replaces the error that a cancellation caused by the reason for that cancellation. */

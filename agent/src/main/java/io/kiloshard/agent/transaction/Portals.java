@@ -1,17 +1,17 @@
 package io.kiloshard.agent.transaction;
 
-import org.jspecify.annotations.Nullable;
-import java.io.UncheckedIOException;
-import java.util.List;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.SpoolFile;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The suspended portals of one transaction. PostgreSQL limits a batch by rows, whose size is
@@ -74,7 +74,9 @@ final class Portals {
   @Nullable ShardReply takeSpooledBatch(Backend backend, int portalId) {
     SpoolFile spool = getProgress(portalId).spool;
     try {
-      return spool.isEmpty() ? null : createReply(backend, portalId, spool.removeBatch(), List.of());
+      return spool.isEmpty()
+          ? null
+          : createReply(backend, portalId, spool.removeBatch(), List.of());
     } catch (UncheckedIOException e) {
       closePortal(backend, portalId);
       return new ShardReply.Failed(SqlException.from(e));
@@ -113,7 +115,9 @@ final class Portals {
     // PostgreSQL's tag counts only the rows of the last Execute message.
     return new Completed(
         rows,
-        earlierRowCount == 0 ? tag : tag.replaceFirst("\\d+$", Long.toString(progress.sentRowCount)),
+        earlierRowCount == 0
+            ? tag
+            : tag.replaceFirst("\\d+$", Long.toString(progress.sentRowCount)),
         0,
         notices,
         0);

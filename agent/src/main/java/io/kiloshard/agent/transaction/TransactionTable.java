@@ -202,7 +202,14 @@ public final class TransactionTable implements TransactionControl {
         .execute(
             () -> {
               Transaction transaction = parts.findPart(id);
-              if (transaction != null) {
+              if (transaction == null) {
+                return;
+              }
+              // The proxy then rolls back, to a savepoint if the client has one.
+              if (!transaction.isAutocommit
+                  && transaction.getCurrentRequest() instanceof PendingStatement statement) {
+                statement.abort(error);
+              } else {
                 transaction.revoke(error);
               }
             });

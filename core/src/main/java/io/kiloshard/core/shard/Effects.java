@@ -47,10 +47,7 @@ public record Effects(
      * Selects user rows for a client under the statement's snapshot. An INSERT of values does not.
      */
     SCANS_ROWS,
-    /**
-     * Can select rows of a source that its client statement neither writes nor locks. Only proxies
-     * read this flag, and no message carries it.
-     */
+    /** Can select rows of a source that its client statement neither writes nor locks. */
     SCANS_UNLOCKED_ROWS,
     /** Has ON CONFLICT DO UPDATE. */
     UPDATES_ON_CONFLICT,

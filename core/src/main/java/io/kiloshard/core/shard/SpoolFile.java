@@ -1,6 +1,5 @@
 package io.kiloshard.core.shard;
 
-
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +24,7 @@ public final class SpoolFile {
   private static final long MIN_FREE_BYTES = 2L << 30;
 
   /** What all files of a node share. */
- public record Storage(Path directory, AtomicLong remainingBytes) {}
+  public record Storage(Path directory, AtomicLong remainingBytes) {}
 
   private record Entry(long position, int length, int rowCount) {}
 
@@ -83,7 +82,10 @@ public final class SpoolFile {
   }
 
   /** Deletes the file. */
-  public void clear() { if (file == null) { return; }
+  public void clear() {
+    if (file == null) {
+      return;
+    }
     entries.clear();
     storage.remainingBytes().addAndGet(size);
     size = 0;

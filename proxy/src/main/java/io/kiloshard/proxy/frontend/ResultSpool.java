@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.frontend;
 
-import io.kiloshard.core.shard.SpoolFile;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.proxy.transport.Futures;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.frontend;
 
-import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -8,6 +7,7 @@ import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.proxy.session.SessionServices;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -108,7 +108,9 @@ final class Dispatcher {
   }
 
   private boolean needsTransaction(int shardId, ShardCall call) {
-    return transaction != null && !round.readsExport && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
+    return transaction != null
+        && !round.readsExport
+        && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
   }
 
   private CompletableFuture<Optional<Result>> executeWithPortal(
@@ -140,7 +142,8 @@ final class Dispatcher {
             reply ->
                 switch (reply) {
                   case ShardReply.Completed completed -> {
-                    Result result = session.convertReply(owner, shardId, call.rowLimit(), completed);
+                    Result result =
+                        session.convertReply(owner, shardId, call.rowLimit(), completed);
                     if (writes) {
                       statement.reads.recordWriteResult(round, call.statement(), result);
                     }

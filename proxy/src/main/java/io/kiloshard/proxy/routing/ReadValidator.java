@@ -1,21 +1,21 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.proxy.transaction.CutExport;
-import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.shard.Result;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.Cut;
 import io.kiloshard.proxy.transaction.CutCoordinator;
+import io.kiloshard.proxy.transaction.CutExport;
 import io.kiloshard.proxy.transaction.CutHints;
 import io.kiloshard.proxy.transaction.CutRequest;
 import io.kiloshard.proxy.transaction.ReadPlan;
@@ -123,10 +123,9 @@ final class ReadValidator {
   /** The tables in which a locking query of the statement has selected rows. */
   private TableSet lockedTables = TableSet.EMPTY;
 
-
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
- private boolean writesAfterWrite;
+  private boolean writesAfterWrite;
   private int savepointIndex = NO_SAVEPOINT;
 
   ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
@@ -171,7 +170,7 @@ final class ReadValidator {
     } else {
       if (!keepsCut && (writes || hasWritten && scansRows)) {
         // The cut must hold neither the statement's own commit, nor one that it waits for.
- releaseHold();
+        releaseHold();
       }
       if (scansRows && isScatter) {
         round.scope = startSeparateRound(round, shardId, statement, writes);
@@ -202,7 +201,10 @@ final class ReadValidator {
     }
     TableSet targetTables = findTargetTables(effects);
     boolean followsCandidates =
-        roundCount > 0 && !hasWritten && !hasScannedUnlockedRows && targetTables.containsAll(tables);
+        roundCount > 0
+            && !hasWritten
+            && !hasScannedUnlockedRows
+            && targetTables.containsAll(tables);
     return targetTables.intersects(lockedTables) || followsCandidates && !isScatter;
   }
 
@@ -276,7 +278,10 @@ final class ReadValidator {
     tables = TableSet.EMPTY;
     earlierTables = TableSet.EMPTY;
     roundCount = 0;
-    hasWrittenAfterRead = false; hasAbandonedCut = false; hasScannedUnlockedRows = false; }
+    hasWrittenAfterRead = false;
+    hasAbandonedCut = false;
+    hasScannedUnlockedRows = false;
+  }
 
   /** An implicit transaction needs none, since a failure rolls it back. */
   void createSavepoint(@Nullable Transaction transaction) {
@@ -378,7 +383,10 @@ final class ReadValidator {
                 : new ReadPlan(
                     statement.effects().getAccessedTables(),
                     false,
-                    writes, false, 0, plan.holdMillis(),
+                    writes,
+                    false,
+                    0,
+                    plan.holdMillis(),
                     0));
     round.ownValidator = validator;
     round.end.thenRun(validator::releaseCut);
@@ -396,7 +404,7 @@ final class ReadValidator {
     buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
     hasValidatedWrite |= writes;
     readsAfterWrite |= hasWrittenAfterRead;
- writesAfterWrite |= writes && hasWrittenAfterRead;
+    writesAfterWrite |= writes && hasWrittenAfterRead;
     // A call in progress was sent with the narrower scope, so it cannot report these tables.
     CompletableFuture<Void> start =
         tables.equals(previousTables)
@@ -422,8 +430,8 @@ final class ReadValidator {
     TableSet scopeEarlierTables = earlierTables;
     boolean isLastStep =
         current == null || !current.hasSeveralRounds() || writes && current.heldWriteMillis() == 0;
- round.readsExport = !writes && exportedCut != null;
- CompletableFuture<Cut> source = round.readsExport ? exportedCut : cut;
+    round.readsExport = !writes && exportedCut != null;
+    CompletableFuture<Cut> source = round.readsExport ? exportedCut : cut;
     if (writes && isLastStep && cut != null) {
       // The write can wait for a transaction whose commit another shard holds.
       List<Integer> writtenShardIds = round.shardIds.isEmpty() ? List.of(shardId) : round.shardIds;
@@ -431,7 +439,8 @@ final class ReadValidator {
       start = start.thenAcceptBoth(taken, (_, held) -> held.retainShards(writtenShardIds));
     }
     return start
-        .thenCombine(source == null ? completedFuture(0L) : source.thenApply(Cut::getId), (_, id) -> id)
+        .thenCombine(
+            source == null ? completedFuture(0L) : source.thenApply(Cut::getId), (_, id) -> id)
         .thenApply(
             cutId ->
                 new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep, scopeBuckets));
@@ -498,7 +507,9 @@ final class ReadValidator {
   }
 
   private boolean coversRound(ReadPlan current, boolean writes) {
-    return (cut != null || !writes && exportedCut != null) && (!writesAfterWrite || current.heldWriteMillis() > 0) && current.tables().containsAll(tables)
+    return (cut != null || !writes && exportedCut != null)
+        && (!writesAfterWrite || current.heldWriteMillis() > 0)
+        && current.tables().containsAll(tables)
         && (roundCount == 1 || current.hasSeveralRounds())
         && (!writes || current.writes())
         && (!readsAfterWrite || current.readsAfterWrite());

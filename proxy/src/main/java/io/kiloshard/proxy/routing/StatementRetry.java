@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.proxy.transaction.Transaction;
-import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.ReadPlan;
+import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +22,7 @@ final class StatementRetry<T> {
   private final SessionGateway session;
   private final Supplier<CompletableFuture<T>> attempt;
   private final TableSet ownTables;
-private int attemptCount;
+  private int attemptCount;
 
   private StatementRetry(SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
     this.session = session;

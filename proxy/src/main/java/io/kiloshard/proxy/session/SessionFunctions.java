@@ -14,12 +14,15 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.engine.PreparedQuery;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.command.SessionCall;
+import io.kiloshard.sql.syntax.Lexer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a SELECT of ID, setting and advisory lock functions. */
@@ -55,6 +58,16 @@ final class SessionFunctions {
               new Description(parameterTypes, fields),
               parameters -> functions.evaluateCalls(constants, parameters)));
     }
+    if (mayReadChangedSetting(calls)) {
+      return ExpressionList.prepare(session, expressions, parameterTypes)
+          .thenApply(
+              arguments -> {
+                int[] types = arguments.getDescription().parameterTypes();
+                return new LocalQuery(
+                    new Description(types, fields),
+                    parameters -> functions.evaluateSeparately(types, parameters));
+              });
+    }
     return ExpressionList.prepare(session, expressions, parameterTypes)
         .thenApply(
             arguments ->
@@ -63,6 +76,32 @@ final class SessionFunctions {
                     parameters ->
                         evaluateArguments(arguments, idArgument, parameters)
                             .thenCompose(values -> functions.evaluateCalls(values, parameters))));
+  }
+
+  /** Tests whether a call after {@code set_config} has a function or a subquery in an argument. */
+  private static boolean mayReadChangedSetting(List<SessionCall> calls) {
+    return calls.stream()
+        .dropWhile(call -> call.kind() != SessionCall.Kind.SET_CONFIG)
+        .skip(1)
+        .flatMap(call -> call.arguments().stream())
+        .flatMap(argument -> Lexer.tokenize(argument).stream())
+        .anyMatch(token -> token.is("("));
+  }
+
+  /** Evaluates each call's arguments after the calls before it. */
+  private CompletableFuture<Result> evaluateSeparately(int[] types, Parameters parameters) {
+    byte[][] row = new byte[calls.size()][];
+    return Futures.runSequentially(
+            IntStream.range(0, row.length).boxed().toList(),
+            index ->
+                planCalls(session, List.of(calls.get(index)), types)
+                    .thenCompose(
+                        query ->
+                            query.execute(
+                                session,
+                                parameters.withResultFormats(parameters.getResultFormat(index))))
+                    .thenAccept(result -> row[index] = result.rows().decodeRows().getFirst()[0]))
+        .thenApply(_ -> Result.ofRows(RowBatch.encodeRows(List.<byte[][]>of(row))));
   }
 
   private static CompletableFuture<byte[][]> evaluateArguments(

@@ -35,7 +35,8 @@ public final class CutExport {
                 sendInOrder(
                         transport,
                         List.of(
-                            new ReserveCut(shardId, copy.getId(), tables, false, true, TIMEOUT_MILLIS),
+                            new ReserveCut(
+                                shardId, copy.getId(), tables, false, true, TIMEOUT_MILLIS),
                             new TakeCut(shardId, copy.getId(), LOWEST_TIMESTAMP),
                             // This succeeds only if the hold has lasted.
                             new TakeCut(shardId, held.getId(), LOWEST_TIMESTAMP)))

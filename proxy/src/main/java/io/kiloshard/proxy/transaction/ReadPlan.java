@@ -19,7 +19,9 @@ public record ReadPlan(
     TableSet tables,
     boolean hasSeveralRounds,
     boolean writes,
-    boolean readsAfterWrite, int heldWriteMillis, int holdMillis,
+    boolean readsAfterWrite,
+    int heldWriteMillis,
+    int holdMillis,
     int briefHoldMillis) {
   public static final ReadPlan EMPTY = new ReadPlan(TableSet.EMPTY, false, false, false, 0, 0, 0);
 
@@ -44,7 +46,9 @@ public record ReadPlan(
         tables,
         hasSeveralRounds,
         writes,
-        readsAfterWrite, heldWriteMillis, holdMillis,
+        readsAfterWrite,
+        heldWriteMillis,
+        holdMillis,
         isBrief ? (int) limitMillis : 0);
   }
 
@@ -58,7 +62,8 @@ public record ReadPlan(
         tables.union(other.tables),
         hasSeveralRounds || other.hasSeveralRounds,
         writes || other.writes,
-        readsAfterWrite || other.readsAfterWrite, heldWriteMillis > 0 ? heldWriteMillis : other.heldWriteMillis,
+        readsAfterWrite || other.readsAfterWrite,
+        heldWriteMillis > 0 ? heldWriteMillis : other.heldWriteMillis,
         Math.max(holdMillis, other.holdMillis),
         0);
   }

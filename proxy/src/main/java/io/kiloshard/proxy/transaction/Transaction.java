@@ -179,6 +179,17 @@ public final class Transaction {
     return participant != null && participant.hasWrittenInReadWriteMode;
   }
 
+  /**
+   * Returns the tables that it has written or locked, including those that a savepoint has undone.
+   */
+  public TableSet getWrittenTables() {
+    TableSet tables = TableSet.EMPTY;
+    for (Participant participant : participants.values()) {
+      tables = tables.union(participant.writtenTables);
+    }
+    return tables;
+  }
+
   public boolean hasWritten() {
     return participants.values().stream().anyMatch(participant -> participant.written);
   }

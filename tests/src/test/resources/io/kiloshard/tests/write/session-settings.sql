@@ -23,3 +23,5 @@ BEGIN; INSERT INTO audited_accounts VALUES (1), (2), (3); SET LOCAL app.reason =
 INSERT INTO audited_accounts VALUES (4); SET app.reason = 'implicit'
 BEGIN; INSERT INTO audited_accounts VALUES (5); SET LOCAL app.reason = 'kept'; SAVEPOINT step; SELECT count(*) FROM audited_accounts; ROLLBACK TO step; COMMIT
 SELECT * FROM audit_reasons ORDER BY id
+-- An argument sees what the calls before it have set.
+SELECT set_config('app.first', '1', false), set_config('app.second', current_setting('app.first', true) || '2', true), current_setting(lower('APP.SECOND'))
