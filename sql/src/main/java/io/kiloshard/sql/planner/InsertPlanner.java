@@ -55,11 +55,13 @@ final class InsertPlanner {
     // The source is planned as a statement of its own, but ON CONFLICT and RETURNING run in place.
     return statement.analysis().lockingBlocks().stream()
             .anyMatch(block -> block.getStatement().span().start() >= insert.sourceSpan().end())
-        ? ReferenceLockPlanner.addLocks(planner, statement, typed -> planRows(planner, typed, table))
+        ? ReferenceLockPlanner.addLocks(
+            planner, statement, typed -> planRows(planner, typed, table))
         : planRows(planner, statement, table);
   }
 
-  private static PlanNode planRows(StatementPlanner planner, TypedStatement statement, Table table) {
+  private static PlanNode planRows(
+      StatementPlanner planner, TypedStatement statement, Table table) {
     Analysis analysis = statement.analysis();
     var insert = (Insert) analysis.root().getStatement();
     checkSupported(analysis, insert);

@@ -1,23 +1,23 @@
 package io.kiloshard.tests.client;
 
-import static io.kiloshard.tests.harness.Sql.queryRows;
-import java.util.stream.IntStream;
-import java.io.OutputStream;
-import java.io.IOException;
-import org.postgresql.PGConnection;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** Large rows, cursors and messages work, or fail only their own statement. */
 class LargeResultTest {
@@ -65,12 +65,10 @@ class LargeResultTest {
     try (Connection connection = CLUSTER.openConnection()) {
       assertThat(
               exportRows(
-                  connection,
-                  "UPDATE large_notes SET note = 'x' RETURNING repeat(note, 3000000)"))
+                  connection, "UPDATE large_notes SET note = 'x' RETURNING repeat(note, 3000000)"))
           .isEqualTo(100);
       assertThat(
-              queryRows(
-                  connection, "SELECT id, repeat(note, 100000) FROM large_notes ORDER BY id"))
+              queryRows(connection, "SELECT id, repeat(note, 100000) FROM large_notes ORDER BY id"))
           .map(row -> Integer.valueOf(row.getFirst()))
           .isEqualTo(IntStream.rangeClosed(1, 100).boxed().toList());
     }

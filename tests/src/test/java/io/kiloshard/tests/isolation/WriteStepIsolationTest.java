@@ -1,21 +1,21 @@
 package io.kiloshard.tests.isolation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Future;
-import io.kiloshard.core.testing.Polling;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement sees whole transactions in the steps that follow or contain its writes. */
 class WriteStepIsolationTest {
@@ -66,7 +66,8 @@ class WriteStepIsolationTest {
     try (Connection connection = bank.openConnection(0)) {
       for (String table : List.of("debits", "credits")) {
         executeSql(
-            connection, "CREATE TABLE " + table + " (id int, is_booked bool) WITH (shard_key = 'id')");
+            connection,
+            "CREATE TABLE " + table + " (id int, is_booked bool) WITH (shard_key = 'id')");
       }
     }
     String sql =
@@ -91,7 +92,8 @@ class WriteStepIsolationTest {
       executeSql(
           holder,
           "CREATE TABLE entries (id int, is_debit bool) WITH (shard_key = 'id')",
-          "INSERT INTO entries VALUES (%d, true), (%d, false)".formatted(bank.getKey(0), bank.getKey(1)),
+          "INSERT INTO entries VALUES (%d, true), (%d, false)"
+              .formatted(bank.getKey(0), bank.getKey(1)),
           "BEGIN",
           "SELECT FROM entries WHERE is_debit FOR UPDATE");
       var difference = new AtomicLong();
@@ -100,11 +102,13 @@ class WriteStepIsolationTest {
           WITH d AS (SELECT id FROM entries WHERE id = %d FOR UPDATE), c AS (DELETE FROM entries WHERE id = %d RETURNING 1)
           SELECT (SELECT count(*) FROM d) - (SELECT count(*) FROM c)"""
               .formatted(bank.getKey(0), bank.getKey(1));
-      Future<?> statement = bank.startTask(0, connection -> difference.set(queryLong(connection, sql)));
+      Future<?> statement =
+          bank.startTask(0, connection -> difference.set(queryLong(connection, sql)));
       Polling.waitUntil("the statement waits", TestCluster.getShared()::hasLockWaiter);
       executeSql(
           holder,
-          "INSERT INTO entries VALUES (%d, true), (%d, false)".formatted(bank.getKey(0), bank.getKey(1)),
+          "INSERT INTO entries VALUES (%d, true), (%d, false)"
+              .formatted(bank.getKey(0), bank.getKey(1)),
           "COMMIT");
       statement.get();
       assertThat(difference).hasValue(0);
