@@ -9,6 +9,7 @@ import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.metadata.MetadataStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +39,15 @@ public final class AgentContext {
     void inspectDisk(ShardInfo shard, Connection connection) throws SQLException;
   }
 
+  private static final long MAX_SPOOL_BYTES = 16L << 30;
+
   private final ClusterConfig config;
   private final String name;
   private final List<EventLoop> eventLoops;
   private final ControlClient controlClient;
   private final MetadataStore metadataStore;
   private final MeterRegistry meterRegistry;
+  private final SpoolFile.Storage spoolStorage;
   private final AtomicLongArray cacheRequestCounts = new AtomicLongArray(Buckets.COUNT);
   private final ControlMethods controlMethods = new ControlMethods();
   private final PartnerCounters partnerCounters = new PartnerCounters();
@@ -65,6 +70,8 @@ public final class AgentContext {
     this.controlClient = controlClient;
     this.metadataStore = metadataStore;
     this.meterRegistry = meterRegistry;
+    spoolStorage =
+        new SpoolFile.Storage(config.getNodeDirectory(name), new AtomicLong(MAX_SPOOL_BYTES));
     routingTable = config.createInitialRoutingTable();
   }
 
@@ -106,6 +113,11 @@ public final class AgentContext {
 
   public MetadataStore getMetadataStore() {
     return metadataStore;
+  }
+
+  /** Returns the disk space for rows that PostgreSQL has sent, and no proxy has fetched yet. */
+  public SpoolFile.Storage getSpoolStorage() {
+    return spoolStorage;
   }
 
   public MeterRegistry getMeterRegistry() {

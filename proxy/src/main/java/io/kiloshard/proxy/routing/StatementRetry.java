@@ -3,7 +3,9 @@ package io.kiloshard.proxy.routing;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.ReadPlan;
+import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,11 +21,14 @@ final class StatementRetry<T> {
 
   private final SessionGateway session;
   private final Supplier<CompletableFuture<T>> attempt;
+  private final TableSet ownTables;
   private int attemptCount;
 
   private StatementRetry(SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
     this.session = session;
     this.attempt = attempt;
+    Transaction transaction = session.getTransaction();
+    ownTables = transaction == null ? TableSet.EMPTY : transaction.getWrittenTables();
   }
 
   static <T> CompletableFuture<T> runAttempts(
@@ -60,7 +65,7 @@ final class StatementRetry<T> {
     }
     boolean staysOptimistic =
         attemptCount == 1 && !reads.hasPlan() && reads.getElapsedNanos() < SHORT_STATEMENT_NANOS;
-    ReadPlan plan = staysOptimistic ? null : reads.describeReads();
+    ReadPlan plan = staysOptimistic ? null : reads.describeReads(ownTables);
     return undoAttempt(statement, error)
         .thenCompose(
             _ ->

@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
  * @param hasSeveralRounds whether it reads again after its first replies
  * @param writes whether it writes in or between the validated steps
  * @param readsAfterWrite whether a write lies between two of those steps
+ * @param heldWriteMillis if not 0, a step after a write cannot read an exported snapshot. Commits
+ *     then stay held across each write that ends within this time
  * @param holdMillis how long its reads may take
  * @param briefHoldMillis if not 0, the shards hold commits for at most this long instead of
  *     exporting snapshots
@@ -18,9 +20,10 @@ public record ReadPlan(
     boolean hasSeveralRounds,
     boolean writes,
     boolean readsAfterWrite,
+    int heldWriteMillis,
     int holdMillis,
     int briefHoldMillis) {
-  public static final ReadPlan EMPTY = new ReadPlan(TableSet.EMPTY, false, false, false, 0, 0);
+  public static final ReadPlan EMPTY = new ReadPlan(TableSet.EMPTY, false, false, false, 0, 0, 0);
 
   private static final long MIN_BRIEF_HOLD_MILLIS = 5;
   private static final long MAX_BRIEF_HOLD_MILLIS = 250;
@@ -44,8 +47,14 @@ public record ReadPlan(
         hasSeveralRounds,
         writes,
         readsAfterWrite,
+        heldWriteMillis,
         holdMillis,
         isBrief ? (int) limitMillis : 0);
+  }
+
+  /** Whether its reads use exported snapshots, so that its first write can end the hold. */
+  public boolean exportsHeldCut() {
+    return readsAfterWrite && heldWriteMillis == 0;
   }
 
   public ReadPlan union(ReadPlan other) {
@@ -54,6 +63,7 @@ public record ReadPlan(
         hasSeveralRounds || other.hasSeveralRounds,
         writes || other.writes,
         readsAfterWrite || other.readsAfterWrite,
+        heldWriteMillis > 0 ? heldWriteMillis : other.heldWriteMillis,
         Math.max(holdMillis, other.holdMillis),
         0);
   }
