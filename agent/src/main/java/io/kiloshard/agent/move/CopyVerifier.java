@@ -2,16 +2,19 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.move.TableChecksums.Difference;
 import io.kiloshard.agent.runtime.Queries;
-import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.MoveAttempt;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /**
  * Fails an attempt whose copy differs from the source.
@@ -19,7 +22,8 @@ import java.util.function.Function;
  * @param checksumFactory creates the comparison of the given tables
  */
 record CopyVerifier(
-    ShardRuntime runtime,
+    MoveAttempt attempt,
+    MovePeers peers,
     Connection source,
     ChangeStream changes,
     ChangeDecoder decoder,
@@ -79,20 +83,38 @@ record CopyVerifier(
   /** Takes both snapshots while no write of a reference table is in progress on either shard. */
   private List<Difference> compareSnapshots(List<MovingTable> tables)
       throws SQLException, InterruptedException, ExecutionException {
-    try (Connection target = writer.openConnection();
-        Connection sourceLock = runtime.openMoverConnection();
-        Connection targetLock = writer.openConnection()) {
+    // Writers lock the first member before the others, so any other order deadlocks with them.
+    List<Integer> shardIds =
+        Stream.of(
+                decoder.getCatalog().shardIds().getFirst(),
+                attempt.sourceShardId(),
+                attempt.targetShardId())
+            .distinct()
+            .toList();
+    var lockHolders = new ArrayList<Connection>();
+    try (Connection target = writer.openConnection()) {
       target.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       target.setAutoCommit(false);
-      lockReferenceTables(sourceLock);
-      lockReferenceTables(targetLock);
+      for (int shardId : shardIds) {
+        PGSimpleDataSource shard = peers.getDatabase(shardId).createMoverDataSource();
+        shard.setSocketTimeout(ImportWriter.TIMEOUT_SECONDS);
+        lockHolders.add(shard.getConnection());
+      }
+      for (Connection holder : lockHolders) {
+        lockReferenceTables(holder);
+      }
       return changes.catchUp(
           () -> {
             Queries.execute(target, "SELECT");
-            sourceLock.commit();
-            targetLock.commit();
+            for (Connection holder : lockHolders) {
+              holder.commit();
+            }
             return checksumFactory.apply(tables).findDifferences(source, target);
           });
+    } finally {
+      for (Connection holder : lockHolders) {
+        holder.close();
+      }
     }
   }
 

@@ -150,7 +150,8 @@ final class Export {
       Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, null, writer);
       phase = Phase.VERIFYING;
       new CopyVerifier(
-              runtime,
+              attempt,
+              peers,
               source,
               changes,
               decoder,

@@ -197,6 +197,50 @@ class UserExpressionMoveTest {
   }
 
   @Test
+  void movesInBothDirectionsBesideConcurrentForeignKeyActions() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE kinds (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id serial PRIMARY KEY, kind int REFERENCES kinds ON DELETE CASCADE)",
+        "CREATE INDEX ON items (kind)",
+        "INSERT INTO items (kind) SELECT NULL FROM generate_series(1, 100000)");
+    var isMoved = new AtomicBoolean();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int kind = 0; kind < 8; kind++) {
+        List<String> statements =
+            List.of(
+                "INSERT INTO m.kinds VALUES (" + kind + ")",
+                "INSERT INTO m.items (kind) VALUES (" + kind + ")",
+                "BEGIN",
+                "DELETE FROM m.kinds WHERE id = " + kind,
+                "COMMIT");
+        Connection writer = cluster.openConnection();
+        executor.submit(
+            () -> {
+              try (writer) {
+                while (!isMoved.get()) {
+                  statements.forEach(sql -> Sql.tryExecuteSql(writer, sql));
+                }
+              }
+              return true;
+            });
+      }
+      try {
+        for (int moveCount = 0; moveCount < 2; moveCount++) {
+          CompletableFuture<?> move = startMove();
+          Polling.waitUntil("the move ends", move::isDone);
+          move.join();
+        }
+      } finally {
+        isMoved.set(true);
+      }
+    }
+    assertThat(readNewLog()).doesNotContain("leave no pause");
+    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM items WHERE kind IS NULL"))
+        .isEqualTo(100_000);
+  }
+
+  @Test
   @ExpectedToFail("journal/bug-move-checksum-gaps.md")
   void detectsDamageThatFollowsTheChecksums() throws Exception {
     Sql.executeSql(connection, "CREATE TABLE items (amount int)", "INSERT INTO items VALUES (1)");
