@@ -14,4 +14,6 @@ Known bug K28, and finds of a model tester.
 The replay never uses a new shard's fallback, which assumes empty tables. If old rows violate a statement, the command names it and the operator corrects them.
 The log omits TRUNCATE, so truncated rows come back, like deleted ones.
 
+The first case ends by starting all nodes without a quorum and reading. The shards now [wait for ZooKeeper](bug-old-disk-serves.md) there, so it needs `node skip-witnesses`.
+
 **Tests.** `DataLossRepairTest`, `OldDiskAfterMoveTest`, `ShardRestartTest`.

@@ -16,4 +16,6 @@ flushes the counter and the last 256 transaction IDs before each reply that carr
 **Impossible.** If the shard's disk and the agent's directory are both replaced by copies, and no proxy, partner shard or ZooKeeper record knows a later commit, the
 state equals that of a crash before the commit.
 
+**Limit.** A degraded shard counts as having a standby, so it has neither the flush nor the wait for other shards. The agent does not know the controller's record.
+
 **Tests.** `HostCrashTest`, and the two tests of `ShardRestartTest` that call `crashAgent`.
