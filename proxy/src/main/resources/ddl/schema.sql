@@ -159,6 +159,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                                           OR NOT pg_type_is_visible(t.oid) THEN ''
                                         ELSE t.typnamespace::regnamespace || '.'
                                    END || format_type(a.atttypid, a.atttypmod),
+                      'has_plain_user_type', t.oid >= 16384 AND t.typtype IN ('b', 'e') AND t.typelem = 0,
                       'not_null', a.attnotnull,
                       'collation', nullif(l.collname, 'default'),
                       'default_expression', kiloshard.format_expression(

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param typeName the type as SQL with its modifier, such as {@code numeric(12,2)}
  * @param collation null for the database's C collation and for types without a collation
  * @param defaultExpression the SQL of the default or of a computed column's expression
+ * @param hasPlainUserType whether the type is an enum or an extension's base type, which contains no
+ *     domain. False if the release that stored the catalog did not record it
  */
 public record Column(
     String name,
@@ -16,7 +18,19 @@ public record Column(
     boolean notNull,
     @Nullable String collation,
     @Nullable String defaultExpression,
-    Generation generation) {
+    Generation generation,
+    boolean hasPlainUserType) {
+
+  public Column(
+      String name,
+      int typeOid,
+      String typeName,
+      boolean notNull,
+      @Nullable String collation,
+      @Nullable String defaultExpression,
+      Generation generation) {
+    this(name, typeOid, typeName, notNull, collation, defaultExpression, generation, false);
+  }
 
   /** How PostgreSQL generates the column's value. */
   public enum Generation {
@@ -50,6 +64,6 @@ public record Column(
   }
 
   public Column withGeneration(Generation newGeneration, @Nullable String newDefault) {
-    return new Column(name, typeOid, typeName, notNull, collation, newDefault, newGeneration);
+    return new Column(name, typeOid, typeName, notNull, collation, newDefault, newGeneration, hasPlainUserType);
   }
 }

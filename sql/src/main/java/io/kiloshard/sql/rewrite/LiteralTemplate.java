@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.syntax.Expression;
@@ -84,15 +85,30 @@ public final class LiteralTemplate {
    * {@code interval day} column or field, the literal '5' is five days, but the parameter is five
    * seconds. A domain checks a parameter even if the statement assigns it to no row.
    */
-  public static boolean isEquivalent(Statement statement, int[] inferredTypes) {
+  public static boolean isEquivalent(Statement statement, int[] inferredTypes, Catalog catalog) {
     return statement instanceof Query
-        || Arrays.stream(inferredTypes)
-            .noneMatch(
-                type ->
-                    type == TypeOids.INTERVAL
-                        || statement instanceof Modification modification
-                            && !modification.assignments().isEmpty()
-                            && TypeOids.isUserDefined(type));
+        || Arrays.stream(inferredTypes).noneMatch(type -> type == TypeOids.INTERVAL)
+            && !(statement instanceof Modification modification
+                && Arrays.stream(inferredTypes).anyMatch(TypeOids::isUserDefined)
+                && mayAssignDomain(modification, catalog));
+  }
+
+  /** Ignores the schema of the table, and assumes the worst of a view. */
+  private static boolean mayAssignDomain(Modification modification, Catalog catalog) {
+    String tableName = modification.table().names().getLast();
+    List<String> assignedNames =
+        modification.assignments().stream()
+            .flatMap(assignment -> assignment.columns().stream())
+            .toList();
+    return catalog.views().stream().anyMatch(view -> view.name().name().equals(tableName))
+        || catalog.tables().stream()
+            .filter(table -> table.name().name().equals(tableName))
+            .flatMap(table -> table.columns().stream())
+            .anyMatch(
+                column ->
+                    assignedNames.contains(column.name())
+                        && TypeOids.isUserDefined(column.typeOid())
+                        && !column.hasPlainUserType());
   }
 
   public String getSql() {

@@ -60,6 +60,26 @@ class SharedCommitTest {
     StatementScripts.assertSameOutcomes(getClass(), "rewritten-writes");
   }
 
+  /** Statements that differ only in their literals then share a plan. */
+  @Test
+  void enumLiteralOfAnUpdateBecomesAParameter() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TYPE state AS ENUM ('new', 'paid')",
+        "CREATE TABLE sales (id int PRIMARY KEY, state state) WITH (shard_key = 'id')",
+        "INSERT INTO sales VALUES (1, 'new')",
+        "BEGIN",
+        "UPDATE sales SET state = 'paid' WHERE id = 1");
+    try {
+      assertThat(
+              cluster.queryShards(
+                  "SELECT query FROM pg_stat_activity WHERE state = 'idle in transaction' AND query LIKE 'UPDATE sales%'"))
+          .containsExactly(List.of("UPDATE sales SET state = $1 WHERE id = $2"));
+    } finally {
+      executeSql(connection, "ROLLBACK");
+    }
+  }
+
   @Test
   void triggerOfCascadeHasItsOwnTransaction() throws Exception {
     executeSql(
