@@ -74,7 +74,7 @@ class SharedCommitTest {
       assertThat(
               cluster.queryShards(
                   "SELECT query FROM pg_stat_activity WHERE state = 'idle in transaction' AND query LIKE 'UPDATE sales%'"))
-          .containsExactly(List.of("UPDATE sales SET state = $1 WHERE id = $2"));
+          .containsExactly(List.of("UPDATE sales SET state = ($1::state) WHERE id = $2"));
     } finally {
       executeSql(connection, "ROLLBACK");
     }
