@@ -6,6 +6,7 @@ import io.kiloshard.core.replication.RestartRequest.Repair;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -99,17 +100,25 @@ final class ShardReplicator {
       // A new leader's sessions are still opening, so the caller repeats the request.
       throw new SqlException(SqlState.UNAVAILABLE, "no promotable standby is reachable");
     }
-    String successor =
+    List<String> names =
         Candidates.findCandidates(state, statuses, replicas).keySet().stream()
-            .filter(
-                name -> (target == null || name.equals(target)) && replicas.isAgentResponsive(name))
+            .filter(name -> target == null || name.equals(target))
+            .toList();
+    if (names.isEmpty()) {
+      throw createRefusal(
+          target == null ? "no standby is promotable" : target + " is not a promotable standby");
+    }
+    // An agent that has just restarted may not have answered a ping yet, so the caller repeats
+    // this.
+    String successor =
+        names.stream()
+            .filter(replicas::isAgentResponsive)
             .findFirst()
             .orElseThrow(
                 () ->
-                    createRefusal(
-                        target == null
-                            ? "no standby is promotable"
-                            : target + " is not a promotable standby"));
+                    new SqlException(
+                        SqlState.UNAVAILABLE,
+                        "the agent of " + names.getFirst() + " does not answer"));
     replicas.drainAgent(state.primary());
     preferredPrimary = successor;
     primarySeenMillis = replicas.getMonotonicMillis();
