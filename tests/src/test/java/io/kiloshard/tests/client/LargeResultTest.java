@@ -2,17 +2,22 @@ package io.kiloshard.tests.client;
 
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** Large rows, cursors and messages work, or fail only their own statement. */
 class LargeResultTest {
@@ -45,6 +50,31 @@ class LargeResultTest {
   }
 
   @Test
+  void exportWhoseRowsGrowIsComplete() throws SQLException, IOException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      assertThat(
+              exportRows(
+                  connection,
+                  "SELECT repeat('x', CASE WHEN id > 128 THEN 20000 END) FROM generate_series(1, 8128) id"))
+          .isEqualTo(8128);
+    }
+  }
+
+  @Test
+  void wideRowsArriveInSmallBatchesWithTheirCount() throws SQLException, IOException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      assertThat(
+              exportRows(
+                  connection, "UPDATE large_notes SET note = 'x' RETURNING repeat(note, 3000000)"))
+          .isEqualTo(100);
+      assertThat(
+              queryRows(connection, "SELECT id, repeat(note, 100000) FROM large_notes ORDER BY id"))
+          .map(row -> Integer.valueOf(row.getFirst()))
+          .isEqualTo(IntStream.rangeClosed(1, 100).boxed().toList());
+    }
+  }
+
+  @Test
   void copyBesideLargeMessageLeavesItsConnectionUsable() throws Exception {
     String url = CLUSTER.getUrls().getFirst();
     String chunk = "CopyData " + "0\\tx\\n".repeat(40_000) + '\n';
@@ -64,5 +94,13 @@ class LargeResultTest {
             }
           });
     }
+  }
+
+  private static long exportRows(Connection connection, String query)
+      throws SQLException, IOException {
+    return connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY (" + query + ") TO STDOUT", OutputStream.nullOutputStream());
   }
 }

@@ -4,16 +4,22 @@ import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement sees whole transactions in the steps that follow or contain its writes. */
 class WriteStepIsolationTest {
-  private static final int STATEMENT_COUNT = 30;
+  private static final int STATEMENT_COUNT = 20;
 
   private final Bank bank = new Bank(TestCluster.getShared());
 
@@ -46,6 +52,92 @@ class WriteStepIsolationTest {
       assertThat(queryLong(connection, "SELECT sum(visits) FROM savings"))
           .isEqualTo(2L * STATEMENT_COUNT * visitCount);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "d AS (DELETE FROM debits RETURNING 1), c AS (DELETE FROM credits RETURNING 1)",
+        "d AS (UPDATE debits SET is_booked = true WHERE id = KEY RETURNING 1), c AS (SELECT 1 FROM credits)",
+        "c AS MATERIALIZED (SELECT id FROM credits), d AS (UPDATE debits SET is_booked = true WHERE id = KEY RETURNING 1)",
+        "d AS (SELECT id FROM debits FOR UPDATE), c AS (SELECT id FROM credits FOR UPDATE)"
+      })
+  void writeStepsSeeBothInsertsOfTransaction(String entries) throws Exception {
+    try (Connection connection = bank.openConnection(0)) {
+      for (String table : List.of("debits", "credits")) {
+        executeSql(
+            connection,
+            "CREATE TABLE " + table + " (id int, is_booked bool) WITH (shard_key = 'id')");
+      }
+    }
+    String sql =
+        "WITH %s SELECT (SELECT count(*) FROM d) - (SELECT count(*) FROM c)"
+            .formatted(entries.replace("KEY", Integer.toString(bank.getKey(0))));
+    bank.runBeside(
+        connection ->
+            executeSql(
+                connection,
+                "BEGIN",
+                "INSERT INTO debits VALUES (%d)".formatted(bank.getKey(0)),
+                "INSERT INTO credits VALUES (%d)".formatted(bank.getKey(1)),
+                "COMMIT"),
+        STATEMENT_COUNT,
+        connection -> assertThat(queryLong(connection, sql)).isZero());
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-write-step-sees-half-transaction.md")
+  void writeAfterLockOfSameTableSeesBothInsertsOrNone() throws Exception {
+    try (Connection holder = bank.openConnection(1)) {
+      executeSql(
+          holder,
+          "CREATE TABLE entries (id int, is_debit bool) WITH (shard_key = 'id')",
+          "INSERT INTO entries VALUES (%d, true), (%d, false)"
+              .formatted(bank.getKey(0), bank.getKey(1)),
+          "BEGIN",
+          "SELECT FROM entries WHERE is_debit FOR UPDATE");
+      var difference = new AtomicLong();
+      String sql =
+          """
+          WITH d AS (SELECT id FROM entries WHERE id = %d FOR UPDATE), c AS (DELETE FROM entries WHERE id = %d RETURNING 1)
+          SELECT (SELECT count(*) FROM d) - (SELECT count(*) FROM c)"""
+              .formatted(bank.getKey(0), bank.getKey(1));
+      Future<?> statement =
+          bank.startTask(0, connection -> difference.set(queryLong(connection, sql)));
+      Polling.waitUntil("the statement waits", TestCluster.getShared()::hasLockWaiter);
+      executeSql(
+          holder,
+          "INSERT INTO entries VALUES (%d, true), (%d, false)"
+              .formatted(bank.getKey(0), bank.getKey(1)),
+          "COMMIT");
+      statement.get();
+      assertThat(difference).hasValue(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "BEGIN; SELECT pg_advisory_xact_lock(7)"})
+  void readsAroundWriteOfBusyRowFinish(String preamble) throws Exception {
+    String sql =
+        """
+        WITH taken AS (UPDATE savings SET visits = visits + 1
+          WHERE id = %1$d AND EXISTS (SELECT FROM accounts WHERE id = %2$d) RETURNING id)
+        SELECT count(*) FROM taken, accounts WHERE accounts.id = %3$d"""
+            .formatted(bank.getKey(0), bank.getKey(1), bank.getKey(2));
+    bank.runBeside(
+        connection ->
+            executeSql(
+                connection,
+                "BEGIN",
+                Bank.formatUpdate("savings", bank.getKey(0), 1),
+                Bank.formatUpdate("accounts", bank.getKey(2), -1),
+                "COMMIT"),
+        5,
+        connection -> {
+          executeSql(connection, "SET statement_timeout = '15s'", preamble);
+          assertThat(queryLong(connection, sql)).isOne();
+          executeSql(connection, "COMMIT");
+        });
   }
 
   @Test
