@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param typeName the type as SQL with its modifier, such as {@code numeric(12,2)}
  * @param collation null for the database's C collation and for types without a collation
  * @param defaultExpression the SQL of the default or of a computed column's expression
- * @param hasPlainUserType whether the type is an enum or an extension's base type, which contains no
- *     domain. False if the release that stored the catalog did not record it
+ * @param hasPlainUserType whether the type is an enum or an extension's base type, which contains
+ *     no domain. False if the release that stored the catalog did not record it
  */
 public record Column(
     String name,
@@ -64,6 +64,7 @@ public record Column(
   }
 
   public Column withGeneration(Generation newGeneration, @Nullable String newDefault) {
-    return new Column(name, typeOid, typeName, notNull, collation, newDefault, newGeneration, hasPlainUserType);
+    return new Column(
+        name, typeOid, typeName, notNull, collation, newDefault, newGeneration, hasPlainUserType);
   }
 }

@@ -90,7 +90,8 @@ public final class QueryEngine {
       return null;
     }
     Description description = entry.plan().description();
-    return LiteralTemplate.isEquivalent(statement.getStatement(), description.parameterTypes(), key.catalog())
+    return LiteralTemplate.isEquivalent(
+            statement.getStatement(), description.parameterTypes(), key.catalog())
         ? new PlannedQuery(
             new Description(new int[0], description.fields()),
             MapParametersOperator.bindLiterals(template.getParameters(), entry.query().root()))

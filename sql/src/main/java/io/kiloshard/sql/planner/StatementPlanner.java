@@ -146,7 +146,9 @@ public final class StatementPlanner {
         : () -> {
           Plan plan = planRewritten(statement, template.getSql(), template.getParameterTypes());
           return LiteralTemplate.isEquivalent(
-                  statement.getStatement(), plan.description().parameterTypes(), context.getCatalog())
+                  statement.getStatement(),
+                  plan.description().parameterTypes(),
+                  context.getCatalog())
               ? new Plan(
                   new Description(new int[0], plan.description().fields()),
                   new BindLiteralsNode(template.getParameters(), plan.root()),
