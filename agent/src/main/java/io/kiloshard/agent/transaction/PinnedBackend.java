@@ -73,6 +73,7 @@ final class PinnedBackend {
   private boolean hasImportedSnapshot;
   private boolean hasWritten;
   private boolean hasRunDdl;
+  private boolean hasInheritedSearchPath;
 
   /** Whether the last statement is known to be a report. */
   private boolean isReport;
@@ -188,7 +189,12 @@ final class PinnedBackend {
             })
         .thenApply(
             backend -> {
-              lease = new Lease(backend, new TransactionSettings(backend), new Portals());
+              hasInheritedSearchPath = backend.hasRecordedSearchPath();
+              lease =
+                  new Lease(
+                      backend,
+                      new TransactionSettings(backend),
+                      new Portals(shard.runtime().getAgent().getSpoolStorage()));
               return lease;
             });
   }
@@ -197,6 +203,10 @@ final class PinnedBackend {
     Lease current = lease;
     if (current == null) {
       return createFailure(Transaction.createUnknownError());
+    }
+    ShardReply spooled = current.portals().takeSpooledBatch(current.backend(), portalId);
+    if (spooled != null) {
+      return CompletableFuture.completedFuture(spooled);
     }
     Command command =
         current.portals().limitCommand(new Command(null, Parameters.EMPTY), portalId, rowLimit);
@@ -249,6 +259,7 @@ final class PinnedBackend {
     stopReportMonitor();
     Backend backend = lease.backend();
     lease.settings().endTransaction();
+    lease.portals().discardAllRows();
     lease = null;
     hasImportedSnapshot = false;
     if (backend.isInTransaction()) {
@@ -321,6 +332,13 @@ final class PinnedBackend {
 
   private CompletableFuture<ShardReply> sendStatement(
       Lease current, PendingStatement statement, Command command, List<Command> commands) {
+    if (!admitSearchPath(current.backend(), statement)) {
+      return createFailure(
+          new SqlException(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "the transaction's backend has compiled a function for another search_path or role")
+              .withHint("Retry, or qualify the type names in the function's DECLARE section."));
+    }
     String snapshotName = statement.getSnapshotName();
     if (snapshotName != null && !hasImportedSnapshot) {
       hasImportedSnapshot = true;
@@ -412,6 +430,24 @@ final class PinnedBackend {
             });
   }
 
+  /** Returns false if a function may have the types that another client's search path gave it. */
+  private boolean admitSearchPath(Backend backend, PendingStatement statement) {
+    SessionSettings settings = statement.request.settings();
+    // CREATE FUNCTION compiles the function too.
+    if (statement.getAccess() != Access.DDL) {
+      if (statement.describeOnly
+          || !shard.pool().mayCompileForSearchPath(statement.profile.statement)) {
+        return true;
+      }
+      if (hasInheritedSearchPath && backend.hasUsedOtherSearchPath(settings)) {
+        backend.retire();
+        return false;
+      }
+    }
+    backend.recordSearchPath(settings);
+    return true;
+  }
+
   /** Runs an exchange that no cut waits for, as a report if the statement is one. */
   private CompletableFuture<Outcome> runQuery(
       Backend backend, PendingRequest request, List<Command> commands) {
@@ -453,9 +489,11 @@ final class PinnedBackend {
         command.hasOverflowed()
             ? PendingStatement.createOverflowError(SqlState.PROGRAM_LIMIT_EXCEEDED)
             : findError(request, outcome);
-    return error != null
-        ? new Failed(error)
-        : current.portals().finishBatch(current.backend(), portalId, command);
+    if (error != null) {
+      current.portals().discardRows(portalId);
+      return new Failed(error);
+    }
+    return current.portals().finishBatch(current.backend(), portalId, command);
   }
 
   /** Replaces the error that a cancellation caused by the reason for that cancellation. */

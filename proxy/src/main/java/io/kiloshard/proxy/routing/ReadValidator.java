@@ -2,17 +2,20 @@ package io.kiloshard.proxy.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.Cut;
 import io.kiloshard.proxy.transaction.CutCoordinator;
+import io.kiloshard.proxy.transaction.CutExport;
 import io.kiloshard.proxy.transaction.CutHints;
 import io.kiloshard.proxy.transaction.CutRequest;
 import io.kiloshard.proxy.transaction.ReadPlan;
@@ -54,6 +57,12 @@ final class ReadValidator {
     /** Whether validation can fail even without a redirect. */
     boolean canBeRejected;
 
+    /** Set if the round needs no validation as long as it finds its one row. */
+    private boolean expectsKeyedRow;
+
+    /** Whether the round reads an exported snapshot, and so must run outside the transaction. */
+    boolean readsExport;
+
     /** Set if the round must agree only with itself. */
     private @Nullable ReadValidator ownValidator;
 
@@ -93,6 +102,11 @@ final class ReadValidator {
   private @Nullable ReadPlan plan;
 
   private @Nullable CompletableFuture<Cut> cut;
+
+  /** See {@link ReadPlan#exportsHeldCut}. */
+  private @Nullable CompletableFuture<Cut> exportedCut;
+
+  private boolean hasAbandonedCut;
   private Set<Integer> heldShardIds = Set.of();
   private @Nullable ShardStatement firstStatement;
   private @Nullable Object lastKey;
@@ -104,8 +118,14 @@ final class ReadValidator {
   private boolean isSuperseded;
   private boolean hasValidatedWrite;
   private boolean hasWritten;
+  private boolean hasScannedUnlockedRows;
+
+  /** The tables in which a locking query of the statement has selected rows. */
+  private TableSet lockedTables = TableSet.EMPTY;
+
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
+  private boolean writesAfterWrite;
   private int savepointIndex = NO_SAVEPOINT;
 
   ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
@@ -128,20 +148,36 @@ final class ReadValidator {
             && !call.isWholeStatement()
             && (round.transaction == null || !round.transaction.hasSingleSnapshot());
     boolean isScatter = round.shardIds.size() > 1;
-    boolean keepsCut = cut != null && plan != null && plan.readsAfterWrite();
-    // As in PostgreSQL, the rows that a step writes or locks can be newer than the other rows.
+    int heldWriteMillis = plan == null ? 0 : plan.heldWriteMillis();
+    boolean keepsCut = cut != null && heldWriteMillis > 0;
+    Effects effects = statement.effects();
+    boolean scansUnlockedRows = effects.hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS);
+    // A locked row stays as it is, so a statement can as well begin once it has that row.
+    round.expectsKeyedRow =
+        scansRows
+            && writes
+            && !isScatter
+            && roundCount == 0
+            && effects.hasKeyedTarget()
+            && (plan == null || !plan.readsAfterWrite());
     if (scansRows
-        && (statement.effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS)
-            || (!writes || isScatter) && (!hasWritten || keepsCut))) {
+        && !round.expectsKeyedRow
+        && (scansUnlockedRows
+            || !revisitsTargetRows(effects, writes, isScatter)
+            || keepsCut && (!writes || isScatter))) {
+      hasScannedUnlockedRows |= scansUnlockedRows;
       round.scope = startRound(round, shardId, statement, writes);
     } else {
       if (!keepsCut && (writes || hasWritten && scansRows)) {
         // The cut must hold neither the statement's own commit, nor one that it waits for.
-        releaseCut();
+        releaseHold();
       }
       if (scansRows && isScatter) {
         round.scope = startSeparateRound(round, shardId, statement, writes);
       }
+    }
+    if (writes && cut != null && heldWriteMillis > 0) {
+      cut.thenCompose(_ -> client.scheduleDelay(heldWriteMillis)).thenRun(() -> abandonCut(round));
     }
     if (writes && round.canBeRejected) {
       createSavepoint(round.transaction);
@@ -153,6 +189,53 @@ final class ReadValidator {
       return completedFuture(watch.scope);
     }
     return round.scope;
+  }
+
+  /**
+   * Tests whether a step that scans only its target continues the work of earlier steps on the same
+   * rows. As in PostgreSQL, it may then see them newer than those steps did.
+   */
+  private boolean revisitsTargetRows(Effects effects, boolean writes, boolean isScatter) {
+    if (!writes) {
+      return hasWritten;
+    }
+    TableSet targetTables = findTargetTables(effects);
+    boolean followsCandidates =
+        roundCount > 0
+            && !hasWritten
+            && !hasScannedUnlockedRows
+            && targetTables.containsAll(tables);
+    return targetTables.intersects(lockedTables) || followsCandidates && !isScatter;
+  }
+
+  /** A step's written tables include those that the statement's other steps lock. */
+  private static TableSet findTargetTables(Effects effects) {
+    List<TableName> readTables = effects.readTables();
+    return TableSet.of(
+        readTables == null
+            ? effects.writtenTables()
+            : readTables.stream().filter(effects::mayWrite).toList());
+  }
+
+  /** Must be called with the first batch of each call that writes or locks. */
+  void recordWriteResult(Round round, ShardStatement statement, Result result) {
+    Effects effects = statement.effects();
+    boolean isComplete = result.continuation() == null;
+    if (effects.hasFlag(Effects.Flag.SCANS_ROWS)
+        && (isComplete
+            ? result.commandTag().startsWith("SELECT")
+            : statement.writeScope() == null || statement.writeScope().tables().isEmpty())) {
+      lockedTables = lockedTables.union(findTargetTables(effects));
+    }
+    if (!round.expectsKeyedRow) {
+      return;
+    }
+    if (isComplete && result.getAffectedRowCount() == 1 && roundCount == 0) {
+      startNanos = System.nanoTime();
+    } else {
+      addRound(round.key, statement);
+      hasWrittenAfterRead = true;
+    }
   }
 
   /** Records a page that the agents validate by themselves, or returns false if they cannot. */
@@ -196,6 +279,8 @@ final class ReadValidator {
     earlierTables = TableSet.EMPTY;
     roundCount = 0;
     hasWrittenAfterRead = false;
+    hasAbandonedCut = false;
+    hasScannedUnlockedRows = false;
   }
 
   /** An implicit transaction needs none, since a failure rolls it back. */
@@ -215,17 +300,28 @@ final class ReadValidator {
     return System.nanoTime() - startNanos;
   }
 
-  /** Returns what the next attempt's cut must cover. */
-  ReadPlan describeReads() {
-    long holdMillis = 2 * TimeUnit.NANOSECONDS.toMillis(getElapsedNanos());
-    return new ReadPlan(
+  /**
+   * Returns what the next attempt's cut must cover.
+   *
+   * @param ownTables those that the transaction wrote before the statement
+   */
+  ReadPlan describeReads(TableSet ownTables) {
+    ReadPlan previous = plan == null ? ReadPlan.EMPTY : plan;
+    int holdMillis =
+        Math.clamp(
+            2 * TimeUnit.NANOSECONDS.toMillis(getElapsedNanos()), MIN_HOLD_MILLIS, MAX_HOLD_MILLIS);
+    boolean holdsAcrossWrites =
+        writesAfterWrite
+            || (readsAfterWrite || previous.readsAfterWrite()) && ownTables.intersects(tables);
+    return previous.union(
+        new ReadPlan(
             tables,
             roundCount > 1,
             hasValidatedWrite || readsAfterWrite,
             readsAfterWrite,
-            Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
-            0)
-        .union(plan == null ? ReadPlan.EMPTY : plan);
+            holdsAcrossWrites ? holdMillis : 0,
+            holdMillis,
+            0));
   }
 
   /** Lets the next executions of the statement start with the cut that this attempt needed. */
@@ -254,6 +350,22 @@ final class ReadValidator {
   }
 
   void releaseCut() {
+    releaseHold();
+    if (exportedCut != null) {
+      exportedCut.thenAccept(Cut::release);
+      exportedCut = null;
+    }
+  }
+
+  /** A slow write probably waits for a held commit. The later rounds read the current state. */
+  private void abandonCut(Round write) {
+    if (!write.end.isDone() && cut != null) {
+      hasAbandonedCut = true;
+      releaseCut();
+    }
+  }
+
+  private void releaseHold() {
     if (cut != null) {
       cut.thenAccept(Cut::release);
       cut = null;
@@ -273,6 +385,7 @@ final class ReadValidator {
                     false,
                     writes,
                     false,
+                    0,
                     plan.holdMillis(),
                     0));
     round.ownValidator = validator;
@@ -291,6 +404,7 @@ final class ReadValidator {
     buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
     hasValidatedWrite |= writes;
     readsAfterWrite |= hasWrittenAfterRead;
+    writesAfterWrite |= writes && hasWrittenAfterRead;
     // A call in progress was sent with the narrower scope, so it cannot report these tables.
     CompletableFuture<Void> start =
         tables.equals(previousTables)
@@ -304,7 +418,7 @@ final class ReadValidator {
       startCut(round, statement);
     }
     ReadPlan current = plan;
-    if (current != null && !coversRound(current, writes)) {
+    if (current != null && !hasAbandonedCut && !coversRound(current, writes)) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
     round.canBeRejected =
@@ -315,7 +429,9 @@ final class ReadValidator {
     BucketSet scopeBuckets = buckets;
     TableSet scopeEarlierTables = earlierTables;
     boolean isLastStep =
-        current == null || !current.hasSeveralRounds() || writes && !current.readsAfterWrite();
+        current == null || !current.hasSeveralRounds() || writes && current.heldWriteMillis() == 0;
+    round.readsExport = !writes && exportedCut != null;
+    CompletableFuture<Cut> source = round.readsExport ? exportedCut : cut;
     if (writes && isLastStep && cut != null) {
       // The write can wait for a transaction whose commit another shard holds.
       List<Integer> writtenShardIds = round.shardIds.isEmpty() ? List.of(shardId) : round.shardIds;
@@ -323,7 +439,8 @@ final class ReadValidator {
       start = start.thenAcceptBoth(taken, (_, held) -> held.retainShards(writtenShardIds));
     }
     return start
-        .thenCombine(cut == null ? completedFuture(0L) : cut.thenApply(Cut::getId), (_, id) -> id)
+        .thenCombine(
+            source == null ? completedFuture(0L) : source.thenApply(Cut::getId), (_, id) -> id)
         .thenApply(
             cutId ->
                 new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep, scopeBuckets));
@@ -377,10 +494,21 @@ final class ReadValidator {
                     isBrief ? current.briefHoldMillis() : current.holdMillis(),
                     isBrief))
             .whenComplete((_, _) -> cutNanos = getElapsedNanos());
+    if (current.exportsHeldCut()) {
+      List<Integer> availableShardIds =
+          shardIds.stream().filter(id -> client.getOutageNanos(id) < 0).toList();
+      CompletableFuture<Cut> exported =
+          cut.thenCompose(
+              held -> CutExport.exportCut(client, held, availableShardIds, current.tables()));
+      exportedCut = exported;
+      // No write may end the hold before the export.
+      cut = cut.thenCombine(exported, (held, _) -> held);
+    }
   }
 
   private boolean coversRound(ReadPlan current, boolean writes) {
-    return cut != null
+    return (cut != null || !writes && exportedCut != null)
+        && (!writesAfterWrite || current.heldWriteMillis() > 0)
         && current.tables().containsAll(tables)
         && (roundCount == 1 || current.hasSeveralRounds())
         && (!writes || current.writes())

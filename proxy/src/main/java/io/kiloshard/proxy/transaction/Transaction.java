@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -177,6 +178,17 @@ public final class Transaction {
   public boolean hasWrittenInReadWriteMode(int shardId) {
     Participant participant = participants.get(shardId);
     return participant != null && participant.hasWrittenInReadWriteMode;
+  }
+
+  /**
+   * Returns the tables that it has written or locked, including those that a savepoint has undone.
+   */
+  public TableSet getWrittenTables() {
+    TableSet tables = TableSet.EMPTY;
+    for (Participant participant : participants.values()) {
+      tables = tables.union(participant.writtenTables);
+    }
+    return tables;
   }
 
   public boolean hasWritten() {
@@ -541,7 +553,10 @@ public final class Transaction {
   }
 
   private CompletableFuture<Void> commitParticipants() {
-    SqlException error = terminalError;
+    SqlException error =
+        terminalError != null || stagedCatalog == null
+            ? terminalError
+            : ForeignKeyLocality.findViolation(stagedCatalog).orElse(null);
     if (error != null) {
       return rollback().thenCompose(_ -> CompletableFuture.failedFuture(error));
     }
