@@ -45,6 +45,13 @@ final class DeadlockDetector {
   /** Every agent may gather every other's waits, as behind a lock on a busy table. */
   private static final Duration DELAY_PER_GATHERED_WAIT = Duration.ofNanos(100_000);
 
+  private static final String QUERY_LOCK_WAITS =
+      """
+      SELECT pid, pg_blocking_pids(pid), pid IN (
+        SELECT pid FROM pg_locks WHERE locktype = 'relation' AND NOT granted
+           AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))
+      FROM unnest(?) AS pid""";
+
   record WaitList(List<Wait> waits) {}
 
   private final AgentContext agent;
@@ -79,7 +86,7 @@ final class DeadlockDetector {
               createWait(
                   shard.getShardId(),
                   use,
-                  use.blockerIds().stream().map(usesById::get).filter(Objects::nonNull).toList()));
+                  use.blockerIds().stream().map(usesById::get).filter(Objects::nonNull).toList(), false));
         } else if (use.pid() != 0) {
           slowPids.add(use.pid());
         }
@@ -169,7 +176,7 @@ final class DeadlockDetector {
                 true,
                 head.forBackend(),
                 head.blockers(),
-                true));
+                true, false));
       }
     }
     return queuedWaits;
@@ -193,7 +200,7 @@ final class DeadlockDetector {
       throws SQLException {
     List<Wait> waits = new ArrayList<>();
     try (var query =
-        connection.prepareStatement("SELECT pid, pg_blocking_pids(pid) FROM unnest(?) AS pid")) {
+        connection.prepareStatement(QUERY_LOCK_WAITS)) {
       query.setArray(1, connection.createArrayOf("int4", pids.toArray()));
       try (var rows = query.executeQuery()) {
         while (rows.next()) {
@@ -205,7 +212,7 @@ final class DeadlockDetector {
           if (!blockers.isEmpty()) {
             waits.add(
                 createWait(
-                    shardId, Objects.requireNonNull(usesByPid.get(rows.getInt(1))), blockers));
+                    shardId, Objects.requireNonNull(usesByPid.get(rows.getInt(1))), blockers, rows.getBoolean(3)));
           }
         }
       }
@@ -213,7 +220,7 @@ final class DeadlockDetector {
     return waits;
   }
 
-  private static Wait createWait(int shardId, BackendUse waiter, Collection<BackendUse> blockers) {
+  private static Wait createWait(int shardId, BackendUse waiter, Collection<BackendUse> blockers, boolean locksTable) {
     return new Wait(
         shardId,
         waiter.transactionId(),
@@ -221,7 +228,7 @@ final class DeadlockDetector {
         !waiter.isCommitting(),
         waiter.waitingForBackend(),
         convertToBlockers(blockers),
-        waiter.waitingForBackend() || !waiter.blockerIds().isEmpty());
+        waiter.waitingForBackend() || !waiter.blockerIds().isEmpty(), locksTable);
   }
 
   private static Set<Blocker> convertToBlockers(Collection<BackendUse> uses) {

@@ -12,6 +12,7 @@ import java.util.Set;
  * @param forBackend true if the end of any blocker frees a backend for it; false if it waits for a
  *     lock, and so for all blockers
  * @param isInAgent whether the wait is invisible to PostgreSQL
+ * @param locksTable whether it is DDL or LOCK TABLE, which its proxy repeats after a deadlock
  */
 record Wait(
     int shardId,
@@ -20,7 +21,8 @@ record Wait(
     boolean canAbort,
     boolean forBackend,
     Set<Blocker> blockers,
-    boolean isInAgent) {
+    boolean isInAgent,
+    boolean locksTable) {
   /** Creates a wait for a backend, or for a lock in PostgreSQL. */
   Wait(
       int shardId,
@@ -29,7 +31,7 @@ record Wait(
       boolean canAbort,
       boolean forBackend,
       Set<Blocker> blockers) {
-    this(shardId, waiter, sessionId, canAbort, forBackend, blockers, forBackend);
+    this(shardId, waiter, sessionId, canAbort, forBackend, blockers, forBackend, false);
   }
 
   /**

@@ -64,7 +64,11 @@ final class WaitGraph {
     return blocked.getOrDefault(id, List.of()).stream().anyMatch(Wait::canAbort);
   }
 
-  /** Returns the youngest transaction of each deadlock that no single PostgreSQL can detect. */
+  private boolean locksTable(TransactionId id) {
+    return blocked.getOrDefault(id, List.of()).stream().anyMatch(Wait::locksTable);
+  }
+
+  /** Returns a victim of each deadlock that no single PostgreSQL can detect: a statement that locks a table, or else the youngest transaction. */
   static Set<TransactionId> findVictims(Collection<Wait> waits) {
     var graph = new WaitGraph(waits);
     Set<TransactionId> victims = new HashSet<>();
@@ -73,7 +77,7 @@ final class WaitGraph {
       TransactionId victim =
           Collections.max(
               deadlock,
-              Comparator.comparing(graph::canAbort).thenComparing(Comparator.naturalOrder()));
+              Comparator.comparing(graph::canAbort).thenComparing(graph::locksTable).thenComparing(Comparator.naturalOrder()));
       if (!graph.isVisibleToOneShard(deadlock)) {
         victims.add(victim);
       }

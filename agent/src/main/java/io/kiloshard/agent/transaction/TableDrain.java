@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** One shard's side of the {@link TableDrainStep}s for one table. Confined to the event loop. */
+/** One shard's side of the {@link TableDrainStep}s for some tables. Confined to the event loop. */
 final class TableDrain {
   /** A longer wait continues in PostgreSQL, where the deadlock detector sees it. */
   private static final long HOLD_TIMEOUT_MILLIS = 1_500;

@@ -46,7 +46,7 @@ final class TableDrains {
   void endTransaction(Transaction transaction) {
     if (transaction.equals(owner)) {
       owner = null;
-      drainsByTable.values().forEach(drain -> loop.execute(drain::end));
+      drainsByTable.values().stream().distinct().forEach(drain -> loop.execute(drain::end));
       drainsByTable.clear();
     }
   }
@@ -59,7 +59,7 @@ final class TableDrains {
       return ADMITTED;
     }
     return CompletableFuture.allOf(
-        drainsByTable.values().stream()
+        drainsByTable.values().stream().distinct()
             .filter(
                 drain ->
                     statement.profile.listedTables.intersects(drain.table)
@@ -73,23 +73,19 @@ final class TableDrains {
       endTransaction(owner);
     }
     owner = transaction;
-    TableSet table = TableSet.of(List.of(step.table()));
-    TableDrain drain =
-        drainsByTable.computeIfAbsent(
-            step.table(),
-            _ ->
-                new TableDrain(
-                    loop,
-                    table,
-                    () ->
-                        parts.listParts().stream()
-                            .anyMatch(
-                                other ->
-                                    !other.equals(transaction)
-                                        && other.isOpen()
-                                        && other.usedTables.intersects(table))));
+    List<TableName> newTables = step.tables().stream().filter(table -> !drainsByTable.containsKey(table)).toList();
+    if (!newTables.isEmpty()) {
+      TableSet tables = TableSet.of(newTables);
+      var drain = new TableDrain(loop, tables, () -> isUsedByOthers(tables, transaction));
+      newTables.forEach(table -> drainsByTable.put(table, drain));
+    }
     return step.maxStartMillis() == TableDrainStep.HOLD_ALL
         ? ADMITTED
-        : drain.drainTransactions(step.maxStartMillis());
+        : CompletableFuture.allOf(
+            step.tables().stream().map(drainsByTable::get).distinct().map(drain -> drain.drainTransactions(step.maxStartMillis())).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private boolean isUsedByOthers(TableSet tables, Transaction transaction) {
+    return parts.listParts().stream().anyMatch(other -> !other.equals(transaction) && other.isOpen() && other.usedTables.intersects(tables));
   }
 }

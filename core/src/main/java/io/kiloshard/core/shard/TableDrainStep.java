@@ -9,20 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares an exclusive lock on all shards, which would otherwise deadlock with each transaction
- * that has used {@code table} on one shard and needs it on another. See journal/ddl-under-load.md.
+ * that has used one of {@code tables} on one shard and needs it on another. See journal/ddl-under-load.md.
  *
  * <p>The first step, with {@link #HOLD_ALL}, holds the transactions that have not used the table on
  * the shard. Once all shards have it, the second admits those that began by {@code maxStartMillis},
  * and waits for their end.
  */
-public record TableDrainStep(TableName table, long maxStartMillis) {
+public record TableDrainStep(List<TableName> tables, long maxStartMillis) {
   public static final long HOLD_ALL = 0;
 
   public ShardCall createCall() {
     return ShardCall.ofText(
             ShardStatement.Access.DDL, "SELECT $1::pg_catalog.int8", Long.toString(maxStartMillis))
         .withWriteScope(WriteScope.EMPTY)
-        .withEffects(new Effects(List.of(table), List.of(), Set.of(Effects.Flag.DRAINS_TABLE)));
+        .withEffects(new Effects(tables, List.of(), Set.of(Effects.Flag.DRAINS_TABLE)));
   }
 
   /** Returns null unless {@code call} is a result of {@link #createCall}. */
@@ -30,7 +30,7 @@ public record TableDrainStep(TableName table, long maxStartMillis) {
     Effects effects = call.statement().effects();
     return call.statement().isBookkeeping() && effects.hasFlag(Effects.Flag.DRAINS_TABLE)
         ? new TableDrainStep(
-            Objects.requireNonNull(effects.readTables()).getFirst(),
+            Objects.requireNonNull(effects.readTables()),
             Long.parseLong(new String(call.parameters().values()[0], StandardCharsets.UTF_8)))
         : null;
   }

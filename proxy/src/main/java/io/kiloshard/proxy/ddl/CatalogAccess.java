@@ -143,13 +143,13 @@ record CatalogAccess(ShardGateway gateway) {
   }
 
   /** See {@link TableDrainStep}. */
-  CompletableFuture<?> drainTable(List<Integer> shardIds, TableName table) {
+  CompletableFuture<?> drainTables(List<Integer> shardIds, List<TableName> tables) {
     return gateway
-        .executeOnShards(shardIds, new TableDrainStep(table, TableDrainStep.HOLD_ALL).createCall())
+        .executeOnShards(shardIds, new TableDrainStep(tables, TableDrainStep.HOLD_ALL).createCall())
         .thenCompose(
             _ ->
                 gateway.executeOnShards(
-                    shardIds, new TableDrainStep(table, System.currentTimeMillis()).createCall()));
+                    shardIds, new TableDrainStep(tables, System.currentTimeMillis()).createCall()));
   }
 
   /** Returns each owner's part of {@code buckets}, which cannot move until the transaction ends. */

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.proxy.routing.DeadlockRetry;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -121,7 +123,7 @@ public final class DdlEngine {
       return CompletableFuture.completedFuture(result);
     }
     // The new catalog version ends the bucket moves that have copied the old claims.
-    return changeCatalog(
+    return DeadlockRetry.runAttempts(context.getGateway(), () -> changeCatalog(
         context.getGateway(),
         context.getSettings(),
         (access, catalog) ->
@@ -129,7 +131,7 @@ public final class DdlEngine {
                 .storeCatalog(
                     catalog.shardIds(), catalog.changeSchema(catalog.tables()), WriteScope.EMPTY)
                 .thenCompose(_ -> new ClaimTables(access).refillTables(isNamed))
-                .thenApply(_ -> result));
+                .thenApply(_ -> result)));
   }
 
   /** The description reveals a stale catalog, in which older indexes would look new. */
@@ -144,11 +146,11 @@ public final class DdlEngine {
   CompletableFuture<Result> changeSchema(
       QueryContext context, DdlStatement.SchemaChange change, List<String> replayStatements) {
     SessionSettings settings = context.getSettings();
-    return changeCatalog(
+    return DeadlockRetry.runAttempts(context.getGateway(), () -> changeCatalog(
         context.getGateway(),
         settings,
         (access, catalog) ->
-            new SchemaChanger(access, context, catalog).applyChange(change, replayStatements));
+            new SchemaChanger(access, context, catalog).applyChange(change, replayStatements)));
   }
 
   /**
@@ -200,13 +202,14 @@ public final class DdlEngine {
                 lock.isAccessExclusive()
                     ? effects.withFlags(Effects.Flag.LOCKS_EXCLUSIVELY)
                     : effects);
-    return context
-        .getGateway()
+    // Statements that lock the same table queue on the home shard, while they hold it on no other.
+    ShardGateway gateway = context.getGateway();
+    return DeadlockRetry.runAttempts(gateway, () -> gateway
         .runAtomically(
-            gateway ->
-                gateway
-                    .scatterCall(BucketSet.ALL, _ -> call)
-                    .thenApply(parts -> parts.getFirst().result()));
+            transaction ->
+                transaction.execute(Buckets.HOME_BUCKET, call).thenCompose(_ -> transaction
+                    .scatterCall(BucketSet.ALL, _ -> call))
+                    .thenApply(parts -> parts.getFirst().result())));
   }
 
   private static CompletableFuture<Result> runMaintenance(

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.sql.ddl.LockedTables;
+import java.util.LinkedHashSet;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
@@ -115,7 +117,7 @@ final class SchemaChanger {
     CompletableFuture<Result> result =
         before.thenCompose(
             schema ->
-                drainTarget(change.kind(), schema)
+                drainTargets(change, schema)
                     .thenCompose(_ -> executeWithClientTime(change.sql(), schema)));
     CompletableFuture<ShardSchema> after =
         result.thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change));
@@ -154,14 +156,20 @@ final class SchemaChanger {
         .thenApply(_ -> names);
   }
 
-  private CompletableFuture<?> drainTarget(ChangeKind kind, ShardSchema before) {
-    Relation target = before.findRelation(before.targetOid()).orElse(null);
-    return target == null
-            || kind == ChangeKind.CREATE_TABLE
-            || kind == ChangeKind.VALIDATE_CONSTRAINT
-            || catalog.shardIds().size() == 1
-        ? CompletableFuture.allOf()
-        : access.drainTable(catalog.shardIds(), target.name());
+  /** A writer locks a table and its claim tables in either order, so they are drained together. */
+  private CompletableFuture<?> drainTargets(DdlStatement.SchemaChange change, ShardSchema before) {
+    if (change.kind() == ChangeKind.CREATE_TABLE
+        || change.kind() == ChangeKind.VALIDATE_CONSTRAINT
+        || catalog.shardIds().size() == 1) {
+      return CompletableFuture.allOf();
+    }
+    var tables = new LinkedHashSet<TableName>();
+    before.findRelation(before.targetOid()).ifPresent(target -> tables.add(target.name()));
+    LockedTables.listNames(change.sql()).forEach(name -> catalog.resolveTable(name, searchPath).ifPresent(table -> tables.add(table.name())));
+    for (TableName name : List.copyOf(tables)) {
+      catalog.findTable(name).ifPresent(table -> table.globalUniqueKeys().forEach(key -> tables.add(key.claims())));
+    }
+    return tables.isEmpty() ? CompletableFuture.allOf() : access.drainTables(catalog.shardIds(), List.copyOf(tables));
   }
 
   private String substituteTime(String sql, ShardSchema before) {

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.routing.BucketSet;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.WriteRules;
@@ -262,9 +264,7 @@ final class InsertValuesOperator implements Operator {
   private CompletableFuture<Result> scatterRows(
       ShardGateway gateway, InsertArguments arguments, int[] buckets) {
     var rows = new RowsByBucket(buckets);
-    return gateway
-        .scatterCall(
-            rows.getBuckets(),
+    Function<BucketSet, ShardCall> callFactory =
             share -> {
               RenumberedSql text =
                   plan.renderInsert(
@@ -272,7 +272,10 @@ final class InsertValuesOperator implements Operator {
               return invalidation.createCall(
                   invalidation.createStatement(Access.WRITE, text, arguments.types()),
                   text.selectParameters(arguments.parameters()));
-            })
+            };
+    // Clients sort the rows of an upsert to prevent deadlocks. A subquery needs one snapshot, though.
+    boolean locksInOrder = plan.hasConflictClause() && !invalidation.effects().hasFlag(Effects.Flag.SCANS_ROWS);
+    return (locksInOrder ? gateway.scatterInOrder(rows.getBuckets(), callFactory) : gateway.scatterCall(rows.getBuckets(), callFactory))
         .thenCompose(
             replies ->
                 engine

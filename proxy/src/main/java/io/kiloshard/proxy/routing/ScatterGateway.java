@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowBatch;
@@ -16,7 +18,7 @@ public interface ScatterGateway {
   /** Returns how many shards own the buckets, according to the current routing hint. */
   int countShards(BucketSet buckets);
 
-  /** Returns each owner's part of the buckets, according to the current routing hint. */
+  /** Returns each owner's part of the buckets by ascending shard ID, according to the current routing hint. */
   List<BucketSet> splitByShard(BucketSet buckets);
 
   /** Merges the first rows of several sources. It may run more than once. */
@@ -49,6 +51,15 @@ public interface ScatterGateway {
    */
   CompletableFuture<List<ShardResult>> scatterCall(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory);
+
+  /**
+   * As {@link #scatterCall}, on one shard after another by ascending ID, so that such calls cannot
+   * deadlock with each other across shards. Only for a write that scans no rows.
+   */
+  default CompletableFuture<List<ShardResult>> scatterInOrder(BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
+    var results = new ArrayList<ShardResult>();
+    return Futures.runSequentially(splitByShard(buckets), share -> scatterCall(share, callFactory).thenAccept(results::addAll)).thenApply(_ -> results);
+  }
 
   /** Whether the statement runs at an isolation level above READ COMMITTED. */
   boolean hasSingleSnapshot();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * parameters are followed by one for each generated ID, then by one for each evaluated cell.
  *
  * @param evaluatedCells the expressions to evaluate before the rows can be routed
+ * @param hasConflictClause whether it has ON CONFLICT
  * @param updatesOnConflict whether it has ON CONFLICT DO UPDATE
  */
 public record ValuesPlan(
@@ -18,6 +19,7 @@ public record ValuesPlan(
     SqlTemplate suffix,
     int generatedIdCount,
     List<SqlTemplate> evaluatedCells,
+    boolean hasConflictClause,
     boolean updatesOnConflict) {
   /**
    * One row.

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.isolation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -176,17 +177,66 @@ class InterleavingTest {
     assertBothSucceed(formatInsert(firstKey, "a") + clause, waiter);
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-deadlocks-without-cycle.md")
-  void schemaChangeWaitsForAnOpenTransaction() throws Exception {
-    for (String ddl :
-        List.of("CREATE INDEX ON savings (visits)", "TRUNCATE savings", "DROP TABLE savings")) {
-      executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
-      Future<String> waiter = startWaitingStatement(rival, ddl);
-      Thread.sleep(500);
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "CREATE INDEX ON savings (visits)", "TRUNCATE savings", "DROP TABLE savings", "ALTER TABLE savings ADD note text", "LOCK savings"
+  })
+  void tableLockWaitsForAYoungerTransaction(String sql) throws Exception {
+    executeSql(rival, "BEGIN", Bank.formatUpdate("accounts", firstKey, 1));
+    checkTableLockWaits(sql);
+    executeSql(rival, "COMMIT");
 
-      assertBothSucceed(Bank.formatUpdate("savings", firstKey, 1), waiter);
-    }
+    assertThat(queryLong(other, "SELECT count(DISTINCT balance) FROM accounts")).isEqualTo(2);
+  }
+
+  @Test
+  void autocommitSchemaChangeWaitsForAnOpenTransaction() throws Exception {
+    checkTableLockWaits("TRUNCATE savings");
+
+    assertThat(queryLong(other, "SELECT count(*) FROM savings")).isZero();
+  }
+
+  private void checkTableLockWaits(String sql) throws Exception {
+    executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
+    Future<String> waiter = startWaitingStatement(rival, sql);
+    Thread.sleep(200);
+
+    assertBothSucceed(Bank.formatUpdate("savings", firstKey, 1), waiter);
+  }
+
+  @Test
+  void schemaChangeFailsInARealDeadlock() throws Exception {
+    executeSql(rival, "BEGIN", Bank.formatUpdate("accounts", firstKey, 1));
+    executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
+    Future<String> waiter = startWaitingStatement(holder, Bank.formatUpdate("accounts", firstKey, 1));
+
+    assertThat(List.of(tryExecuteSql(rival, "TRUNCATE savings"), waiter.get())).containsExactly("40P01", "success");
+  }
+
+  /** The statement waits for its first lock, and so must hold none of its later ones. */
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      SELECT FROM savings WHERE id IN (%d, %d) ORDER BY id FOR UPDATE
+      SELECT FROM savings ORDER BY id FOR UPDATE
+      INSERT INTO savings (id) VALUES (%d), (%d) ON CONFLICT (id) DO UPDATE SET visits = 1
+      LOCK savings IN EXCLUSIVE MODE
+      """)
+  void orderedStatementLocksOneShardAtATime(String template) throws Exception {
+    executeSql(holder, "BEGIN", "SELECT FROM savings WHERE id = %d FOR UPDATE".formatted(firstKey));
+    executeSql(rival, "BEGIN");
+    Future<String> waiter = startWaitingStatement(rival, template.formatted(firstKey, secondKey));
+    Thread.sleep(200);
+    executeSql(holder, "SET LOCAL lock_timeout = '100ms'");
+
+    assertBothSucceed("SELECT FROM savings WHERE id = %d FOR UPDATE".formatted(secondKey), waiter);
+  }
+
+  @Test
+  void typeChangeWaitsForTheWriterOfAClaim() throws Exception {
+    executeSql(holder, "BEGIN", "SAVEPOINT nested", formatInsert(firstKey, "b"));
+    Future<String> waiter = startWaitingStatement(rival, "ALTER TABLE users ALTER email TYPE varchar(31)");
+
+    assertBothSucceed("INSERT INTO users (id, email) SELECT n, n FROM generate_series(2000, 2020) n", waiter);
   }
 
   private void assertBothSucceed(String holderSql, Future<String> waiter) throws Exception {

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine.paging;
 
+import io.kiloshard.core.shard.Effects;
+import java.util.function.Function;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
@@ -42,6 +44,7 @@ public final class ScatterPlan {
   private final boolean isSorted;
   private final boolean withTies;
   private final boolean isRepeatable;
+  private final boolean locksInOrder;
 
   /**
    * Creates a plan.
@@ -76,6 +79,7 @@ public final class ScatterPlan {
             .reduce(visibleColumnCount, Math::max);
     isSorted = !sortKeys.isEmpty();
     isRepeatable = locking.isEmpty() && query.access() == ShardStatement.Access.READ;
+    locksInOrder = isSorted && !locking.isEmpty() && !query.effects().hasFlag(Effects.Flag.OBSERVES_LOCKS);
   }
 
   /** Returns the selected rows without the hidden columns. Neither count may be negative. */
@@ -186,10 +190,12 @@ public final class ScatterPlan {
       Parameters parameters,
       KeyPruner pruner,
       long rowCount) {
+    Function<BucketSet, ShardCall> callFactory = share -> createCall(pruner.pruneKeys(parameters, share), pruner.isExact(), rowCount);
+    if (locksInOrder && gateway.countShards(buckets) > 1) {
+      return gateway.scatterCall(buckets, callFactory.andThen(call -> call.withFetchSize(0))).thenCompose(OrderedLocks::lockRows);
+    }
     return gateway
-        .scatterCall(
-            buckets,
-            share -> createCall(pruner.pruneKeys(parameters, share), pruner.isExact(), rowCount))
+        .scatterCall(buckets, callFactory)
         .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
   }
 

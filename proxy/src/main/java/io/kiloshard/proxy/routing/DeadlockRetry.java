@@ -1,0 +1,66 @@
+package io.kiloshard.proxy.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats a statement that locks tables on all shards after a deadlock. One that holds its lock on
+ * some shards and waits on another is in a cycle with each transaction that needs both, which one
+ * PostgreSQL would let pass. Agents choose such a statement as the victim.
+ */
+public final class DeadlockRetry {
+  /** A cycle through a lock of an earlier statement outlasts every attempt. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  private static final int BACKOFF_MILLIS = 100;
+
+  private final RoutingGateway gateway;
+  private final Supplier<CompletableFuture<Result>> attempt;
+  private final @Nullable Transaction transaction;
+  private final int savepointIndex;
+
+  private DeadlockRetry(RoutingGateway gateway, Supplier<CompletableFuture<Result>> attempt) {
+    this.gateway = gateway;
+    this.attempt = attempt;
+    transaction = gateway.getTransaction();
+    savepointIndex = transaction == null ? 0 : transaction.createSavepoint();
+  }
+
+  /** Each {@code attempt} must run atomically on {@code gateway}. */
+  public static CompletableFuture<Result> runAttempts(ShardGateway gateway, Supplier<CompletableFuture<Result>> attempt) {
+    // A savepoint cannot precede the snapshot of a REPEATABLE READ transaction.
+    return gateway instanceof RoutingGateway routing && !gateway.hasSingleSnapshot() && gateway.getCatalog().shardIds().size() > 1
+        ? new DeadlockRetry(routing, attempt).runAll()
+        : attempt.get();
+  }
+
+  private CompletableFuture<Result> runAll() {
+    return runAttempt(1).thenCompose(result -> transaction == null ? completedFuture(result) : transaction.releaseSavepoint(savepointIndex).thenApply(_ -> result));
+  }
+
+  private CompletableFuture<Result> runAttempt(int number) {
+    return Futures.callSafely(attempt)
+        .exceptionallyCompose(
+            failure ->
+                number < MAX_ATTEMPT_COUNT && SqlException.from(failure).hasSqlState(SqlState.DEADLOCK_DETECTED)
+                    ? undoAttempt()
+                        .exceptionallyCompose(_ -> failedFuture(failure))
+                        .thenCompose(_ -> gateway.getClient().scheduleDelay(BACKOFF_MILLIS << (number - 1)))
+                        .thenCompose(_ -> runAttempt(number + 1))
+                    : failedFuture(failure));
+  }
+
+  /** An implicit transaction has rolled back by itself. */
+  private CompletableFuture<Void> undoAttempt() {
+    return transaction == null ? CompletableFuture.allOf() : transaction.rollbackToSavepoint(savepointIndex);
+  }
+}
