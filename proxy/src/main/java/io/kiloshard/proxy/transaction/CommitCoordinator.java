@@ -4,7 +4,6 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.ShardReply;
-import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Step;
@@ -38,8 +37,6 @@ public final class CommitCoordinator {
   /** The highest clock among the prepared parts, and then the commit timestamp. */
   private long timestamp;
 
-  private boolean needsVisibleCommit;
-
   public CommitCoordinator(ShardTransport transport, TransactionId transactionId, CommitPlan plan) {
     this.transport = transport;
     this.transactionId = transactionId;
@@ -48,8 +45,8 @@ public final class CommitCoordinator {
   }
 
   /**
-   * Succeeds once the commit is durable, and every part is visible or has a fence. It fails with
-   * class 08 if any part may have committed, and with another class only if none ever will.
+   * Succeeds once every part has committed, so that no shard needs another to recover it. It fails
+   * with class 08 if any part may have committed, and with another class only if none ever will.
    */
   public CompletableFuture<Void> commit() {
     if (preparedShardIds.isEmpty()) {
@@ -123,8 +120,6 @@ public final class CommitCoordinator {
   }
 
   private CompletableFuture<Void> resolveOneRound() {
-    // The lost reply may have asked for it.
-    needsVisibleCommit = true;
     return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.RESOLVE))
         .thenCompose(
             replies -> {
@@ -160,23 +155,18 @@ public final class CommitCoordinator {
       if (replies.get(index) instanceof Completed part) {
         timestamp = End.combineTimestamps(timestamp, part.timestamp());
         partnerCounters.put(preparedShardIds.get(index), part.commitCounter());
-        needsVisibleCommit |= part.hints().contains(CommitHint.NEEDS_VISIBLE_COMMIT);
       }
     }
   }
 
   private CompletableFuture<Void> commitPreparedShards() {
-    CompletableFuture<List<ShardReply>> ended =
-        sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED));
-    if (!needsVisibleCommit) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return ended.thenAccept(
-        replies -> {
-          if (!replies.stream().allMatch(Completed.class::isInstance)) {
-            throw createUnknownOutcomeError();
-          }
-        });
+    return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED))
+        .thenAccept(
+            replies -> {
+              if (!replies.stream().allMatch(Completed.class::isInstance)) {
+                throw createUnknownOutcomeError();
+              }
+            });
   }
 
   /** Rolls back a transaction that cannot commit any more. The agents finish what this misses. */
