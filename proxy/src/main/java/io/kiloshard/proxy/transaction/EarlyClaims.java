@@ -27,6 +27,11 @@ public final class EarlyClaims {
     return heldKeys.contains(key);
   }
 
+  /** Returns the shard key of a held claim, or null. */
+  public @Nullable String findShardKey(TableName table, UUID digest) {
+    return heldKeys.stream().filter(key -> key.table().equals(table) && key.digest().equals(digest)).findAny().map(Key::shardKey).orElse(null);
+  }
+
   /** Must precede any statement of the transaction that can change the claim of {@code digest}. */
   public void forgetKey(UUID digest) {
     if (!heldKeys.isEmpty()) {

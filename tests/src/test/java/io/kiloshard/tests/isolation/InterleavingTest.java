@@ -159,22 +159,47 @@ class InterleavingTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-do-nothing-locks-existing-key.md")
   void skippedInsertLocksNoRow() throws SQLException {
+    String skippedInsert = formatInsert(secondKey, "a") + " ON CONFLICT DO NOTHING";
     executeSql(holder, formatInsert(firstKey, "a"));
-    executeSql(holder, "BEGIN", formatInsert(secondKey, "a") + " ON CONFLICT DO NOTHING");
+    executeSql(holder, "BEGIN", skippedInsert);
 
+    executeSql(rival, "BEGIN");
     assertThat(queryRows(rival, "SELECT FROM users FOR UPDATE SKIP LOCKED")).hasSize(1);
+    executeSql(other, "BEGIN", "SET LOCAL lock_timeout = '5s'", "SAVEPOINT nested");
+    assertThat(executeUpdate(other, skippedInsert)).isZero();
+    executeSql(other, "COMMIT");
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-deadlocks-without-cycle.md")
-  void repeatedKeyDoesNotDeadlockWithItsRival() throws Exception {
-    String clause = " ON CONFLICT DO NOTHING";
-    executeSql(holder, "BEGIN", formatInsert(firstKey, "a"));
-    Future<String> waiter = startWaitingStatement(rival, formatInsert(secondKey, "a") + clause);
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+      DELETE FROM users              | ""      | COMMIT   | true  | 2
+      DELETE FROM users              | ""      | ROLLBACK | false | 1
+      UPDATE users SET email = 'old' | ""      | COMMIT   | false | 2
+      UPDATE users SET email = 'old' | (email) | COMMIT   | true  | 2
+      """)
+  void skippedInsertWaitsForTheWriterOfItsKey(String write, String target, String ending, boolean isInBlock, int expectedCount) throws Exception {
+    executeSql(holder, formatInsert(firstKey, "a"));
+    executeSql(holder, "BEGIN", write);
+    rival.setAutoCommit(!isInBlock);
+    Future<String> insert = startWaitingStatement(rival, "INSERT INTO users VALUES (%d, 'a', 'n'), (%1$d, 'b', 'm') ON CONFLICT %s DO NOTHING".formatted(secondKey, target));
+    executeSql(holder, ending);
+    assertThat(insert.get()).isEqualTo("success");
+    rival.setAutoCommit(true);
 
-    assertBothSucceed(formatInsert(firstKey, "a") + clause, waiter);
+    assertThat(queryLong(other, "SELECT count(*) FROM users WHERE id = " + secondKey)).isEqualTo(expectedCount);
+    assertThat(queryLong(other, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(expectedCount == 2 ? secondKey : firstKey);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DO NOTHING", "(email) DO UPDATE SET nickname = 'm'"})
+  void repeatedKeyDoesNotDeadlockWithItsRival(String action) throws Exception {
+    executeSql(holder, "BEGIN", formatInsert(firstKey, "a"));
+    Future<String> waiter = startWaitingStatement(rival, formatInsert(secondKey, "a") + " ON CONFLICT DO NOTHING");
+
+    String insert = formatInsert(secondKey, "a") + " ON CONFLICT " + action;
+    assertBothSucceed(insert + ";" + insert, waiter);
+    assertThat(queryRows(other, "SELECT id FROM users")).containsExactly(List.of("" + firstKey));
   }
 
   @ParameterizedTest
@@ -218,7 +243,7 @@ class InterleavingTest {
   @CsvSource(delimiter = '|', textBlock = """
       SELECT FROM savings WHERE id IN (%d, %d) ORDER BY id FOR UPDATE
       SELECT FROM savings ORDER BY id FOR UPDATE
-      INSERT INTO savings (id) VALUES (%d), (%d) ON CONFLICT (id) DO UPDATE SET visits = 1
+      INSERT INTO savings VALUES (%d, 0), (%d, 0) ON CONFLICT (id) DO UPDATE SET visits = 1
       LOCK savings IN EXCLUSIVE MODE
       """)
   void orderedStatementLocksOneShardAtATime(String template) throws Exception {

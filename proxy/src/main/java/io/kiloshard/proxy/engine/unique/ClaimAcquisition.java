@@ -42,6 +42,24 @@ final class ClaimAcquisition {
 
   /** Returns the shard key of each other row that has one of the keys, and locks those rows. */
   CompletableFuture<Map<UUID, String>> acquireClaims(List<Claim> claims) {
+    // A rival that waits for an early claim's row has locked the claim.
+    var earlyClaims = new ArrayList<Claim>();
+    for (Claim claim : claims) {
+      String shardKey = gateway.getEarlyClaims().findShardKey(store.getSql().key().claims(), claim.digest());
+      if (shardKey != null && !(areWritten && shardKey.equals(claim.shardKey()))) {
+        earlyClaims.add(claim.withShardKey(shardKey));
+      }
+    }
+    return store
+        .findHeldClaims(gateway, earlyClaims)
+        .thenCompose(
+            ownRows -> {
+              ownRows.forEach((digest, own) -> holders.put(digest, requireNonNull(own.shardKey())));
+              return lockClaims(claims.stream().filter(claim -> !ownRows.containsKey(claim.digest())).toList());
+            });
+  }
+
+  private CompletableFuture<Map<UUID, String>> lockClaims(List<Claim> claims) {
     Map<UUID, Claim> claimsByDigest =
         claims.stream().collect(Collectors.toMap(Claim::digest, claim -> claim));
     return store

@@ -41,11 +41,12 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
     if (shardKey == null || keyTexts.size() < node.keyValues().size()) {
       return general.execute(context, parameters);
     }
+    boolean canSpeculate = context.getGateway().canSpeculate();
     Supplier<CompletableFuture<Result>> transactionalInsert =
         () ->
             general.insertRow(
                 context,
-                parameters,
+                parameters, canSpeculate,
                 keyTexts.stream().map(texts -> Claim.ofTexts(texts, shardKey.getFirst())).toList());
     SessionGateway session = context.getGateway().findRestartableSession().orElse(null);
     // A transaction with locks must not wait for a claim outside itself, and cannot be restarted.

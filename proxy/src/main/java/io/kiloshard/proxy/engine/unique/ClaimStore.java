@@ -69,6 +69,7 @@ public final class ClaimStore {
   private final ShardStatement readClaims;
   private final ShardStatement lockRows;
   private final ShardStatement findRows;
+  private final ShardStatement findHeldClaims;
   private final ShardStatement findCommittedRow;
 
   public ClaimStore(Catalog catalog, Table table, GlobalUniqueKey key) {
@@ -126,6 +127,7 @@ public final class ClaimStore {
                     KeySql.formatShardKey(table, "t"),
                     sql.isPlain() ? "KEY SHARE" : "SHARE"));
     findRows = createStatement(Access.READ, table, search + " OFFSET 0)");
+    findHeldClaims = createStatement(Access.READ, table, "%s AND %s = k.shard_key OFFSET 0)".formatted(search, KeySql.formatShardKey(table, "t")));
     findCommittedRow =
         createStatement(
             Access.READ,
@@ -251,6 +253,20 @@ public final class ClaimStore {
   CompletableFuture<Set<UUID>> lockRows(ShardGateway gateway, List<Claim> claims) {
     return scatterClaims(gateway, lockRows, claims, this::getRowBucket)
         .thenApply(rows -> rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet()));
+  }
+
+  /** Returns those of {@code claims} that have a visible row, by digest. It takes no lock. */
+  CompletableFuture<Map<UUID, Claim>> findHeldClaims(ShardGateway gateway, List<Claim> claims) {
+    if (claims.isEmpty()) {
+      return completedFuture(Map.of());
+    }
+    return scatterRecords(gateway, findHeldClaims, claims, this::getRowBucket)
+        .thenCompose(ClaimStore::collectRows)
+        .thenApply(
+            rows -> {
+              Set<UUID> digests = rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet());
+              return claims.stream().filter(claim -> digests.contains(claim.digest())).collect(Collectors.toMap(Claim::digest, claim -> claim));
+            });
   }
 
   /**

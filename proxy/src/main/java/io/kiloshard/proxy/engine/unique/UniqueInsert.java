@@ -111,9 +111,9 @@ record UniqueInsert(
       ClaimingWrite write,
       Operator whole,
       Parameters parameters,
-      List<Map<Integer, Claim>> claimsByKey) {
+      List<Map<Integer, Claim>> claimsByKey, boolean canSpeculate) {
     arbiters.forEach(write::trackArbiter);
-    return new Execution(this, context, write, whole, parameters, claimsByKey).insertSegments();
+    return new Execution(this, context, write, whole, parameters, claimsByKey).insertSegments(canSpeculate);
   }
 
   /** The rows from {@code start} to before {@code end}. */
@@ -134,6 +134,7 @@ record UniqueInsert(
     /** By constraint name, the error for a key that is known to be taken. */
     private final Map<String, SqlException> violations = new HashMap<>();
 
+    private final ExistingKeys existingKeys;
     private long affectedCount;
 
     Execution(
@@ -149,10 +150,18 @@ record UniqueInsert(
       this.whole = whole;
       this.parameters = parameters;
       this.claimsByKey = claimsByKey;
+      existingKeys = new ExistingKeys(context.getGateway());
     }
 
-    CompletableFuture<String> insertSegments() {
-      return Futures.runSequentially(splitAtDuplicates(), this::insertSegment)
+    CompletableFuture<String> insertSegments(boolean canSpeculate) {
+      boolean skipsLocks = canSpeculate && !plan.arbiters.isEmpty() && !updatesOnConflict();
+      var allRows = new RowRange(0, plan.text.getRowCount());
+      return Futures.runSequentially(skipsLocks ? plan.arbiters : List.of(), arbiter -> existingKeys.findHolders(arbiter, listClaims(arbiter, allRows)))
+          .thenCompose(
+              _ -> {
+                holdersByRow.putAll(existingKeys.getHoldersByRow());
+                return existingKeys.runInsert(write, () -> Futures.runSequentially(splitAtDuplicates(), this::insertSegment));
+              })
           .thenApply(_ -> "INSERT 0 " + affectedCount);
     }
 
@@ -200,6 +209,7 @@ record UniqueInsert(
 
     private CompletableFuture<?> reserveKeys(ClaimStore store, RowRange segment) {
       Map<Integer, Claim> claims = listClaims(store, segment);
+      claims.keySet().removeAll(existingKeys.getHoldersByRow().keySet());
       boolean isArbiter = plan.arbiters.contains(store);
       var distinct = new LinkedHashMap<UUID, Claim>();
       for (Claim claim : claims.values()) {
