@@ -8,6 +8,7 @@ import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,6 +85,14 @@ public final class LocalCluster {
   public LocalCluster updateConfig(ClusterConfig newConfig) throws IOException {
     ConfigFile.writeConfig(configFile, newConfig);
     return new LocalCluster(configFile, newConfig);
+  }
+
+  /**
+   * Excludes the other commands that add or delete nodes, until the result is closed. The caller
+   * must then read the configuration again.
+   */
+  public Closeable lockTopology() throws IOException {
+    return runDirectory.lockTopology();
   }
 
   public boolean isRunning(NodeConfig node) {
@@ -199,12 +208,22 @@ public final class LocalCluster {
 
   /** Stops {@code nodes}, and deletes their directories and their configuration entries. */
   public void deleteNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    try (var _ = lockTopology()) {
+      stopAndErase(nodes);
+      ClusterConfig current = ConfigFile.readConfig(configFile);
+      updateConfig(
+          current.withNodes(
+              current.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
+      // Another command can have started a node while it was still configured.
+      stopAndErase(nodes);
+    }
+  }
+
+  private void stopAndErase(List<NodeConfig> nodes) throws IOException, InterruptedException {
     stopNodes(nodes);
     for (NodeConfig node : nodes) {
       DurableFiles.deleteTree(config.getNodeDirectory(node.name()));
     }
-    updateConfig(
-        config.withNodes(config.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
   }
 
   /** Keeps the supervisor from starting {@code nodes}, which need not be configured yet. */

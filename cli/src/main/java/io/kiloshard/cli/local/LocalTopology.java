@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns names, consecutive loopback ports and agents to the nodes of a single-host cluster. */
@@ -29,6 +30,7 @@ public final class LocalTopology {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final List<NodeConfig> nodes;
+  private final List<String> reservedNames = new ArrayList<>();
   private final int firstPort;
   private int nextPort;
 
@@ -83,6 +85,11 @@ public final class LocalTopology {
         .toList();
   }
 
+  /** Keeps {@link #addShard(int, boolean)} from choosing {@code name}. */
+  public void reserveName(String name) {
+    reservedNames.add(name);
+  }
+
   public List<NodeConfig> getNodes() {
     return List.copyOf(nodes);
   }
@@ -98,8 +105,7 @@ public final class LocalTopology {
    */
   public String addShard(int standbyCount, boolean added) {
     int highestNumber =
-        nodes.stream()
-            .map(NodeConfig::name)
+        Stream.concat(nodes.stream().map(NodeConfig::name), reservedNames.stream())
             .filter(name -> name.matches("shard-\\d{1,9}"))
             .mapToInt(name -> Integer.parseInt(name.substring("shard-".length())))
             .max()

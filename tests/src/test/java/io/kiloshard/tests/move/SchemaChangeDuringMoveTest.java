@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * DDL while a shard has rows of bucket 0 without owning it. Tables are copied and cleaned in the
@@ -288,6 +289,48 @@ class SchemaChangeDuringMoveTest {
         "ALTER TABLE items ADD FOREIGN KEY (amount) REFERENCES amounts");
 
     Sql.assertSqlState("23503", connection, "INSERT INTO items VALUES (" + sourceKey + ", 1, 1)");
+  }
+
+  @Test
+  void createsAPartitionDespiteOutdatedRowsInTheDefaultPartition() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int, amount int) PARTITION BY LIST (amount) WITH (shard_key = 'id')",
+        "CREATE TABLE others PARTITION OF items DEFAULT",
+        "INSERT INTO items SELECT n, 0 FROM " + MOVING_KEYS);
+    moveUntilCleanup();
+    Sql.executeSql(
+        connection, "DELETE FROM items", "CREATE TABLE zeros PARTITION OF items FOR VALUES IN (0)");
+    assertThat(cluster.queryShards("SELECT FROM m.zeros")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-second-copy-causes-errors.md")
+  void evaluatesNoConditionOnOutdatedRows() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int, amount int) WITH (shard_key = 'id')",
+        "INSERT INTO items SELECT n, 0 FROM " + MOVING_KEYS);
+    moveUntilCleanup();
+    Sql.executeSql(connection, "DELETE FROM items");
+    assertThat(countRows("items WHERE 100 / amount > 1")).isZero();
+  }
+
+  @Test
+  void cleanupFindsARowThatACascadeMovesToACleanedPartition() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE kinds (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id int, kind int REFERENCES kinds ON DELETE SET NULL) PARTITION BY LIST (kind) WITH (shard_key = 'id')",
+        "CREATE TABLE p1 PARTITION OF items FOR VALUES IN (NULL)",
+        "CREATE TABLE p2 (id int)",
+        "CREATE TABLE p3 PARTITION OF items FOR VALUES IN (1)",
+        "INSERT INTO kinds VALUES (1)",
+        "INSERT INTO items SELECT n, 1 FROM " + MOVING_KEYS);
+    moveUntilLockWait(source, "m.p2");
+    Sql.executeSql(connection, "DELETE FROM kinds");
+    finishMove();
+    assertThat(countRows("items")).isEqualTo(countRows(MOVING_KEYS));
   }
 
   @Test
