@@ -1,14 +1,31 @@
 # Deadlocks that one PostgreSQL does not have (K25)
 
-**Found by** the manual, and confirmed by a model tester. Case: `concurrency/known_k25_deadlocks_without_cycle_in_postgres` and
-`application/alter_column_type_deadlocks_with_claims`.
+**Found by** the manual and by model testers. Cases: `concurrency/known_k25_deadlocks_without_cycle_in_postgres`, `application/alter_column_type_deadlocks_with_claims`
+and `clients/ordered_locks_deadlock`. The tests are in `InterleavingTest`.
 
-**Symptom.** TRUNCATE, DROP TABLE and CREATE INDEX deadlock with a transaction that has used the table on one shard and then needs another. ALTER COLUMN TYPE
-deadlocks with inserts of a global unique key. So does a transaction that inserts its first key twice, with a waiting rival.
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| DDL or LOCK TABLE deadlocks with a transaction that has used the table on one shard and needs another | It holds its lock on some shards while it waits on another | It is the preferred victim, and `DeadlockRetry` undoes and repeats it. TRUNCATE, DROP TABLE and CREATE INDEX now drain their tables, so that short transactions cause no cycle | `tableLockWaitsForAYoungerTransaction`, `autocommitSchemaChangeWaitsForAnOpenTransaction`, `schemaChangeFailsInARealDeadlock` |
+| ALTER COLUMN TYPE deadlocks with inserts of a global key | They lock the table and its claim table in opposite orders | One drain covers both, and the retry does the rest | `typeChangeWaitsForTheWriterOfAClaim` |
+| A transaction inserts its first key again, and deadlocks with a waiting rival | The rival has locked the early claim | The transaction finds its own row without that lock | `repeatedKeyDoesNotDeadlockWithItsRival` |
+| Clients that repeat one LOCK TABLE, sorted upsert or sorted FOR UPDATE deadlock | Each can be first on another shard | LOCK begins on the home shard. The others lock by ascending shard ID; a query first takes all its snapshots | `orderedStatementLocksOneShardAtATime`, `upsertsOfTheSameGlobalKeysDoNotDeadlock` |
 
-**Cause.** DDL holds its lock on some shards while it waits on another. An INSERT locks the claim table before its table, and ALTER does the opposite. The rival
-holds the early claim.
+## Options that were not built
 
-**Fix.** None yet. Not attempted. DDL could take its locks with a short timeout on all shards, and after a failure release them and wait on one shard alone.
+| Option | Drawback |
+|---|---|
+| DDL polls with a short `lock_timeout` | Overlapping long queries would starve it, and its locks are known only by running it |
+| Draining the claim table and the table in turn | The first drain waits for transactions that the second holds |
+| Row locks in the statement's exact order | A round trip for nearly every row, and a query cannot see its next row without locking it |
+| Running a sorted query on one shard after another | Validation would reject the later snapshots after each wait |
 
-**Test.** `InterleavingTest.schemaChangeWaitsForAnOpenTransaction` and `repeatedKeyDoesNotDeadlockWithItsRival`, expected to fail.
+## Costs
+
+- The transaction in such a cycle waits for its detection, about a second, and for the statement to end on the other shards. A table rewrite or an index build is then done twice.
+- A real cycle through a lock of an earlier statement fails the DDL after five attempts, about 5 s. So can a load of long transactions.
+- DDL and LOCK in a transaction block run in a savepoint. LOCK takes one more round trip, and the newly draining statements two.
+- Upserts and sorted locks take a round trip for each shard, so a bulk upsert no longer uses its shards in parallel. This was not timed.
+
+## What remains
+
+LOCK under REPEATABLE READ is not repeated, since a savepoint cannot precede the snapshot. A client that locks rows one by one in key order can deadlock with a statement that locks them in shard order.

@@ -2,10 +2,16 @@
 
 **Found by** a model tester, on 593509b0. Case: `concurrency/do_nothing_locks_existing_global_key`.
 
-**Symptom.** The statement locks the claim and the row until its transaction ends, so others wait, skip the row or deadlock.
+**Symptom.** The statement locked the claim and the row until its transaction ended, so others waited, skipped the row or deadlocked.
 
-**Cause.** `ClaimAcquisition` always locks, because the INSERT relies on the holder's row staying where it is.
+**Cause.** `ClaimAcquisition` always locks, because the INSERT runs under the holder's shard key and relies on that row staying.
 
-**Fix.** None yet. Not attempted.
+**Fix.** `ExistingKeys` first reads the claims and their rows without locks, and a row that it finds reserves no key. The INSERT still runs on the holder's shard, which gives
+PostgreSQL's errors and its wait for a writer of that row. Testing only whether the row was inserted is not enough: if the holder has changed its key, the row can be skipped or fail
+because of the holder's *other* keys. So the holder is read again, and the statement is undone and repeated if it is gone or the INSERT has failed. The last attempt locks.
 
-**Test.** `InterleavingTest.skippedInsertLocksNoRow`, expected to fail.
+**Cost.** One more read of the claims for a free key outside the claim-first path. A taken key needs three reads and, in a transaction, a savepoint, instead of two locks.
+
+**What remains.** INSERT … SELECT, and an INSERT inside WITH after other steps, cannot always be undone, and still lock. So does an INSERT that is about to fail with `23505`.
+
+**Tests.** `InterleavingTest.skippedInsertLocksNoRow` and `skippedInsertWaitsForTheWriterOfItsKey`.

@@ -1,5 +1,9 @@
 package io.kiloshard.tests.isolation;
 
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.ValueSource;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
@@ -256,6 +260,22 @@ class InterleavingTest {
     executeSql(holder, "SET LOCAL lock_timeout = '100ms'");
 
     assertBothSucceed("SELECT FROM savings WHERE id = %d FOR UPDATE".formatted(secondKey), waiter);
+  }
+
+  @Test
+  void upsertsOfTheSameGlobalKeysDoNotDeadlock() throws Exception {
+    String upsert =
+        IntStream.range(0, 12)
+            .mapToObj(id -> "(%d, '%1$d')".formatted(id))
+            .collect(Collectors.joining(", ", "INSERT INTO users VALUES ", " ON CONFLICT (email) DO UPDATE SET nickname = 'n'"));
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int round = 0; round < 10; round++) {
+        List<Future<String>> outcomes = Stream.of(holder, rival, other).map(connection -> executor.submit(() -> tryExecuteSql(connection, upsert))).toList();
+        for (Future<String> outcome : outcomes) {
+          assertThat(outcome.get()).isEqualTo("success");
+        }
+      }
+    }
   }
 
   @Test

@@ -41,7 +41,7 @@ final class ClaimAcquisition {
   }
 
   /** Returns the shard key of each other row that has one of the keys, and locks those rows. */
-  CompletableFuture<Map<UUID, String>> acquireClaims(List<Claim> claims) {
+  CompletableFuture<Map<UUID, String>> acquireClaims(List<Claim> claims, boolean locksInOrder) {
     // A rival that waits for an early claim's row has locked the claim.
     var earlyClaims = new ArrayList<Claim>();
     for (Claim claim : claims) {
@@ -55,15 +55,15 @@ final class ClaimAcquisition {
         .thenCompose(
             ownRows -> {
               ownRows.forEach((digest, own) -> holders.put(digest, requireNonNull(own.shardKey())));
-              return lockClaims(claims.stream().filter(claim -> !ownRows.containsKey(claim.digest())).toList());
+              return lockClaims(claims.stream().filter(claim -> !ownRows.containsKey(claim.digest())).toList(), locksInOrder);
             });
   }
 
-  private CompletableFuture<Map<UUID, String>> lockClaims(List<Claim> claims) {
+  private CompletableFuture<Map<UUID, String>> lockClaims(List<Claim> claims, boolean locksInOrder) {
     Map<UUID, Claim> claimsByDigest =
         claims.stream().collect(Collectors.toMap(Claim::digest, claim -> claim));
     return store
-        .lockClaims(gateway, claims)
+        .lockClaims(gateway, claims, locksInOrder)
         .thenCompose(
             rows -> {
               rows.forEach(

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -221,7 +223,7 @@ public final class ClaimStore {
       }
     }
     return new ClaimAcquisition(this, gateway, /* areWritten= */ true)
-        .acquireClaims(claims)
+        .acquireClaims(claims, /* locksInOrder= */ false)
         .thenApply(
             holders ->
                 claims.stream().filter(claim -> holders.containsKey(claim.digest())).findFirst());
@@ -231,16 +233,24 @@ public final class ClaimStore {
    * Claims distinct keys of rows that are about to be written. Returns the shard key of each
    * existing row that has one of them, and locks those rows.
    */
-  CompletableFuture<Map<UUID, String>> reserveKeys(ShardGateway gateway, List<Claim> claims) {
-    return new ClaimAcquisition(this, gateway, /* areWritten= */ false).acquireClaims(claims);
+  CompletableFuture<Map<UUID, String>> reserveKeys(ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
+    return new ClaimAcquisition(this, gateway, /* areWritten= */ false).acquireClaims(claims, locksInOrder);
   }
 
   /**
    * Locks or creates the claims. Each row has the digest, the shard key, whether the claim is new
-   * and, if its row may still be on its way, the negated token.
+   * and, if its row may still be on its way, the negated token. With {@code locksInOrder}, it locks on one shard after another.
    */
-  CompletableFuture<List<byte[][]>> lockClaims(ShardGateway gateway, List<Claim> claims) {
-    return scatterClaims(gateway, lockClaims, claims, ClaimStore::getClaimBucket);
+  CompletableFuture<List<byte[][]>> lockClaims(ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
+    if (!locksInOrder) {
+      return scatterClaims(gateway, lockClaims, claims, ClaimStore::getClaimBucket);
+    }
+    var claimsByBucket = new RowsByBucket(claims.stream().mapToInt(ClaimStore::getClaimBucket).toArray());
+    var rows = new ArrayList<byte[][]>();
+    return Futures.runSequentially(
+            gateway.splitByShard(claimsByBucket.getBuckets()),
+            share -> lockClaims(gateway, Arrays.stream(claimsByBucket.findRows(share)).mapToObj(claims::get).toList(), /* locksInOrder= */ false).thenAccept(rows::addAll))
+        .thenApply(_ -> rows);
   }
 
   CompletableFuture<?> updateClaims(ShardGateway gateway, List<Claim> claims) {

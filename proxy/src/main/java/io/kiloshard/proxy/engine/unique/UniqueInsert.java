@@ -225,7 +225,7 @@ record UniqueInsert(
         }
       }
       return store
-          .reserveKeys(context.getGateway(), List.copyOf(distinct.values()))
+          .reserveKeys(context.getGateway(), List.copyOf(distinct.values()), /* locksInOrder= */ isArbiter && distinct.size() > 1)
           .thenAccept(
               holders -> {
                 distinct.forEach(
