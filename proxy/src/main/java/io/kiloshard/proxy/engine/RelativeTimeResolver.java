@@ -11,7 +11,6 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.rewrite.RelativeWords;
@@ -122,8 +121,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
 
     return getGateway()
         .executeOnAnyShard(
-            ShardCall.ofText(
-                ShardStatement.Access.READ,
+            ShardCall.ofCatalogRead(
                 PROBE_QUERY,
                 new String(Json.encode(probes), UTF_8),
                 types,
@@ -134,8 +132,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
   /** Returns the type's name if it contains a date or time, and otherwise an empty string. */
   private CompletableFuture<String> findTimeTypeName(String type) {
     ShardCall call =
-        ShardCall.ofText(
-            ShardStatement.Access.READ,
+        ShardCall.ofCatalogRead(
             "SELECT CASE WHEN kiloshard.contains_type($1, '^(date|time)') THEN $1::text ELSE '' END",
             type);
     return getGateway()

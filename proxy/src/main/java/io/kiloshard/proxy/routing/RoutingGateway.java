@@ -1,6 +1,8 @@
 package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
@@ -161,8 +163,25 @@ abstract class RoutingGateway implements ShardGateway {
   public CompletableFuture<Result> executeOnAnyShard(ShardCall call) {
     Optional<Integer> pinnedShardId =
         Optional.ofNullable(getTransaction()).flatMap(Transaction::findPinnedShard);
-    return executeOn(
-        () -> pinnedShardId.orElseGet(getClient()::chooseShard), BucketSet.EMPTY, call);
+    if (pinnedShardId.isPresent()) {
+      return executeOnShard(pinnedShardId.get(), call);
+    }
+    Supplier<CompletableFuture<Result>> attempt =
+        () -> executeOn(getClient()::chooseShard, BucketSet.EMPTY, call);
+    return call.statement().access() == ShardStatement.Access.READ
+        ? retryOnAvailableShard(attempt)
+        : attempt.get();
+  }
+
+  /** A read that was sent before its shard fell silent has used up its wait when it learns that. */
+  private <T> CompletableFuture<T> retryOnAvailableShard(Supplier<CompletableFuture<T>> read) {
+    return read.get()
+        .exceptionallyCompose(
+            failure ->
+                SqlException.from(failure).hasSqlState(SqlState.UNAVAILABLE)
+                        && getClient().getOutageNanos(getClient().chooseShard()) < 0
+                    ? read.get()
+                    : CompletableFuture.failedFuture(failure));
   }
 
   @Override
