@@ -22,7 +22,7 @@ and `clients/ordered_locks_deadlock`. The tests are in `InterleavingTest`.
 ## Costs
 
 - The transaction in such a cycle waits for its detection, about a second, and for the statement to end on the other shards. A table rewrite or an index build is then done twice.
-- A real cycle through a lock of an earlier statement fails the DDL after five attempts, about 5 s. So can a load of long transactions.
+- The statement gets five attempts, and two if its transaction has earlier locks, through which the cycle may be real. A steady load of long transactions can outlast them.
 - DDL and LOCK in a transaction block run in a savepoint. LOCK takes one more round trip, and the newly draining statements two.
 - Upserts and sorted locks take a round trip for each shard, so a bulk upsert no longer uses its shards in parallel. This was not timed.
 

@@ -97,5 +97,4 @@ At 1,500 transfers a second, in one run each, five `ALTER TABLE accounts` caused
 
 ## Left open
 
-- DROP TABLE, TRUNCATE and CREATE INDEX do not drain their tables.
 - A column with a default still invalidates the plans of its table.

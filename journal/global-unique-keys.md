@@ -48,8 +48,7 @@ So either B sees A's row, or A sees the revocation and runs the general path. De
 - A backup's restore point keeps the order of single-shard commits ([backups](backups.md)), so it has no row without its claim.
   `BackupTest` restores a point that was taken during such inserts and moves.
 
-One difference from PostgreSQL remains: of two concurrent autocommit INSERTs of one key, the later can win, even if the earlier one
-has been waiting for a lock.
+An INSERT that can wait at a later index [locks its token first](bug-later-insert-wins.md).
 
 ## Measurements
 
@@ -96,7 +95,7 @@ the transaction ends, so a rival waits as in PostgreSQL.
 | The claim's INSERT can wait for a lock of its own transaction, outside the wait graph | Only a transaction without any part does it |
 | A revoked token fails the shard's transaction | That transaction has no other work, so the proxy replaces it |
 | A rival would wait for any open transaction among the 1,024 lock keys | The token itself is locked too. Only a revocation of more than four on one shard uses the shared keys |
-| A waiting rival holds the claim. An ORM that then assigns all columns would deadlock with it | The transaction remembers its key until a statement touches that claim, and skips the lock. Inserting the key a second time can still deadlock |
+| A waiting rival holds the claim. An ORM that then assigns all columns would deadlock with it | The transaction remembers its key until a statement touches that claim, and skips the lock. |
 | A rollback leaves the claim | The proxy deletes it in the background |
 
 `marketplace` on 64 shards, one closed loop each on a shared host whose steal time fell from 5 to 8% to under 2%:

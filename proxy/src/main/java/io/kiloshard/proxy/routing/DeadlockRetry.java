@@ -18,20 +18,24 @@ import org.jspecify.annotations.Nullable;
  * PostgreSQL would let pass. Agents choose such a statement as the victim.
  */
 public final class DeadlockRetry {
-  /** A cycle through a lock of an earlier statement outlasts every attempt. */
   private static final int MAX_ATTEMPT_COUNT = 5;
 
-  private static final int BACKOFF_MILLIS = 100;
+  /** A cycle through a lock of an earlier statement outlasts every attempt, and must end soon. */
+  private static final int MAX_ATTEMPT_COUNT_WITH_LOCKS = 2;
+
+  private static final int BACKOFF_MILLIS = 200;
 
   private final RoutingGateway gateway;
   private final Supplier<CompletableFuture<Result>> attempt;
   private final @Nullable Transaction transaction;
   private final int savepointIndex;
+  private final int maxAttemptCount;
 
   private DeadlockRetry(RoutingGateway gateway, Supplier<CompletableFuture<Result>> attempt) {
     this.gateway = gateway;
     this.attempt = attempt;
     transaction = gateway.getTransaction();
+    maxAttemptCount = gateway.hasWritten() ? MAX_ATTEMPT_COUNT_WITH_LOCKS : MAX_ATTEMPT_COUNT;
     savepointIndex = transaction == null ? 0 : transaction.createSavepoint();
   }
 
@@ -51,10 +55,10 @@ public final class DeadlockRetry {
     return Futures.callSafely(attempt)
         .exceptionallyCompose(
             failure ->
-                number < MAX_ATTEMPT_COUNT && SqlException.from(failure).hasSqlState(SqlState.DEADLOCK_DETECTED)
+                number < maxAttemptCount && SqlException.from(failure).hasSqlState(SqlState.DEADLOCK_DETECTED)
                     ? undoAttempt()
                         .exceptionallyCompose(_ -> failedFuture(failure))
-                        .thenCompose(_ -> gateway.getClient().scheduleDelay(BACKOFF_MILLIS << (number - 1)))
+                        .thenCompose(_ -> gateway.getClient().scheduleDelay(BACKOFF_MILLIS * number))
                         .thenCompose(_ -> runAttempt(number + 1))
                     : failedFuture(failure));
   }
