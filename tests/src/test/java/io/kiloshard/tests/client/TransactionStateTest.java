@@ -5,15 +5,18 @@ import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a transaction sees and locks, beside another session. */
 class TransactionStateTest {
@@ -104,6 +107,48 @@ class TransactionStateTest {
     executeSql(
         connection, "ROLLBACK TO step", "UPDATE state_seats SET price = price + 2", "COMMIT");
     assertThat(queryLong(rival, "SELECT sum(price) FROM state_seats")).isEqualTo(60);
+  }
+
+  @Test
+  void victimOfCrossShardDeadlockReturnsToItsSavepoint() throws Exception {
+    String update = "UPDATE state_seats SET price = price + 1 WHERE id = ";
+    List<String> ids =
+        cluster.queryShards("SELECT min(id) FROM state_seats HAVING count(*) > 0").stream()
+            .map(List::getFirst)
+            .toList();
+    executeSql(connection, "BEGIN", "SAVEPOINT step", update + ids.get(0));
+    executeSql(rival, "BEGIN", "SAVEPOINT step", update + ids.get(1));
+    var rivalOutcome = new FutureTask<>(() -> tryExecuteSql(rival, update + ids.get(0)));
+    Thread.startVirtualThread(rivalOutcome);
+    assertThat(List.of(tryExecuteSql(connection, update + ids.get(1)), rivalOutcome.get()))
+        .containsExactlyInAnyOrder("success", "40P01");
+    for (Connection session : List.of(connection, rival)) {
+      executeSql(session, "ROLLBACK TO step", "COMMIT");
+    }
+  }
+
+  @Test
+  void referenceLockInUpsertExcludesAllShards() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE state_rates (id int PRIMARY KEY) WITH (reference = true)",
+        "INSERT INTO state_rates VALUES (1)");
+    String upsert =
+        "INSERT INTO state_seats (id) VALUES (%d) ON CONFLICT (id) DO UPDATE SET price = (SELECT id FROM state_rates FOR UPDATE)";
+    executeSql(connection, "BEGIN", upsert.formatted(1));
+    executeSql(rival, "SET lock_timeout = 20");
+    for (int id = 2; id <= 10; id++) {
+      assertSqlState("55P03", rival, upsert.formatted(id));
+    }
+    executeSql(connection, "ROLLBACK", "DROP TABLE state_rates");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-serializable-snapshot-is-late.md")
+  void serializableTakesItsSnapshotAtQueryWithoutTable() throws SQLException {
+    executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 1");
+    executeSql(rival, "UPDATE state_seats SET price = 2");
+    assertThat(queryLong(connection, "SELECT price FROM state_seats WHERE id = 1")).isOne();
   }
 
   @Test
