@@ -29,3 +29,4 @@ and `clients/ordered_locks_deadlock`. The tests are in `InterleavingTest`.
 ## What remains
 
 LOCK under REPEATABLE READ is not repeated, since a savepoint cannot precede the snapshot. A client that locks rows one by one in key order can deadlock with a statement that locks them in shard order.
+`sortedQueryLocksInKeyOrder` is expected to fail.

@@ -13,5 +13,6 @@ because of the holder's *other* keys. So the holder is read again, and the state
 **Cost.** One more read of the claims for a free key outside the claim-first path. A taken key needs three reads and, in a transaction, a savepoint, instead of two locks.
 
 **What remains.** INSERT … SELECT, and an INSERT inside WITH after other steps, cannot always be undone, and still lock. So does an INSERT that is about to fail with `23505`.
+`InterleavingTest.skippedInsertOfAQueryLocksNoRow` is expected to fail.
 
 **Tests.** `InterleavingTest.skippedInsertLocksNoRow` and `skippedInsertWaitsForTheWriterOfItsKey`.

@@ -286,6 +286,42 @@ class InterleavingTest {
     assertBothSucceed("INSERT INTO users (id, email) SELECT n, n FROM generate_series(2000, 2020) n", waiter);
   }
 
+  @Test
+  @ExpectedToFail("journal/bug-write-changes-later-rows.md")
+  void queuedDeleteKeepsALaterRow() throws Exception {
+    executeSql(holder, "UPDATE savings SET visits = 7 WHERE id = " + firstKey);
+    executeSql(holder, "BEGIN", Bank.formatUpdate("savings", firstKey, 0));
+    Future<String> head = startWaitingStatement(other, Bank.formatUpdate("savings", firstKey, 0));
+    Future<String> deletion = CompletableFuture.supplyAsync(() -> tryExecuteSql(rival, "DELETE FROM savings WHERE visits = 7"));
+    Thread.sleep(2000);
+    try (Connection inserter = bank.openConnection(0)) {
+      executeSql(inserter, "UPDATE savings SET visits = 7 WHERE id = " + secondKey);
+    }
+    executeSql(holder, "COMMIT");
+
+    assertThat(List.of(head.get(), deletion.get())).containsOnly("success");
+    assertThat(queryLong(other, "SELECT count(*) FROM savings WHERE visits = 7")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-do-nothing-locks-existing-key.md")
+  void skippedInsertOfAQueryLocksNoRow() throws SQLException {
+    executeSql(holder, formatInsert(firstKey, "a"));
+    executeSql(holder, "BEGIN", "INSERT INTO users (id, email) SELECT id, 'a' FROM savings ON CONFLICT DO NOTHING");
+
+    assertThat(queryRows(rival, "SELECT FROM users FOR UPDATE SKIP LOCKED")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-deadlocks-without-cycle.md")
+  void sortedQueryLocksInKeyOrder() throws Exception {
+    executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
+    executeSql(rival, "BEGIN");
+    Future<String> waiter = startWaitingStatement(rival, "SELECT FROM savings ORDER BY id <> %d FOR UPDATE".formatted(secondKey));
+
+    assertBothSucceed(Bank.formatUpdate("savings", firstKey, 1), waiter);
+  }
+
   private void assertBothSucceed(String holderSql, Future<String> waiter) throws Exception {
     String outcome = tryExecuteSql(holder, holderSql);
     tryExecuteSql(holder, "COMMIT");
