@@ -86,7 +86,8 @@ final class DeadlockDetector {
               createWait(
                   shard.getShardId(),
                   use,
-                  use.blockerIds().stream().map(usesById::get).filter(Objects::nonNull).toList(), false));
+                  use.blockerIds().stream().map(usesById::get).filter(Objects::nonNull).toList(),
+                  false));
         } else if (use.pid() != 0) {
           slowPids.add(use.pid());
         }
@@ -176,7 +177,8 @@ final class DeadlockDetector {
                 true,
                 head.forBackend(),
                 head.blockers(),
-                true, false));
+                true,
+                false));
       }
     }
     return queuedWaits;
@@ -199,8 +201,7 @@ final class DeadlockDetector {
       Connection connection, int shardId, List<Integer> pids, Map<Integer, BackendUse> usesByPid)
       throws SQLException {
     List<Wait> waits = new ArrayList<>();
-    try (var query =
-        connection.prepareStatement(QUERY_LOCK_WAITS)) {
+    try (var query = connection.prepareStatement(QUERY_LOCK_WAITS)) {
       query.setArray(1, connection.createArrayOf("int4", pids.toArray()));
       try (var rows = query.executeQuery()) {
         while (rows.next()) {
@@ -212,7 +213,10 @@ final class DeadlockDetector {
           if (!blockers.isEmpty()) {
             waits.add(
                 createWait(
-                    shardId, Objects.requireNonNull(usesByPid.get(rows.getInt(1))), blockers, rows.getBoolean(3)));
+                    shardId,
+                    Objects.requireNonNull(usesByPid.get(rows.getInt(1))),
+                    blockers,
+                    rows.getBoolean(3)));
           }
         }
       }
@@ -220,7 +224,8 @@ final class DeadlockDetector {
     return waits;
   }
 
-  private static Wait createWait(int shardId, BackendUse waiter, Collection<BackendUse> blockers, boolean locksTable) {
+  private static Wait createWait(
+      int shardId, BackendUse waiter, Collection<BackendUse> blockers, boolean locksTable) {
     return new Wait(
         shardId,
         waiter.transactionId(),
@@ -228,7 +233,8 @@ final class DeadlockDetector {
         !waiter.isCommitting(),
         waiter.waitingForBackend(),
         convertToBlockers(blockers),
-        waiter.waitingForBackend() || !waiter.blockerIds().isEmpty(), locksTable);
+        waiter.waitingForBackend() || !waiter.blockerIds().isEmpty(),
+        locksTable);
   }
 
   private static Set<Blocker> convertToBlockers(Collection<BackendUse> uses) {

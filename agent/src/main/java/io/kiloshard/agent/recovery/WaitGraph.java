@@ -68,7 +68,10 @@ final class WaitGraph {
     return blocked.getOrDefault(id, List.of()).stream().anyMatch(Wait::locksTable);
   }
 
-  /** Returns a victim of each deadlock that no single PostgreSQL can detect: a statement that locks a table, or else the youngest transaction. */
+  /**
+   * Returns a victim of each deadlock that no single PostgreSQL can detect: a statement that locks
+   * a table, or else the youngest transaction.
+   */
   static Set<TransactionId> findVictims(Collection<Wait> waits) {
     var graph = new WaitGraph(waits);
     Set<TransactionId> victims = new HashSet<>();
@@ -77,7 +80,9 @@ final class WaitGraph {
       TransactionId victim =
           Collections.max(
               deadlock,
-              Comparator.comparing(graph::canAbort).thenComparing(graph::locksTable).thenComparing(Comparator.naturalOrder()));
+              Comparator.comparing(graph::canAbort)
+                  .thenComparing(graph::locksTable)
+                  .thenComparing(Comparator.naturalOrder()));
       if (!graph.isVisibleToOneShard(deadlock)) {
         victims.add(victim);
       }

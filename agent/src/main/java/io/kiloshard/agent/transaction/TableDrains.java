@@ -59,7 +59,8 @@ final class TableDrains {
       return ADMITTED;
     }
     return CompletableFuture.allOf(
-        drainsByTable.values().stream().distinct()
+        drainsByTable.values().stream()
+            .distinct()
             .filter(
                 drain ->
                     statement.profile.listedTables.intersects(drain.table)
@@ -73,7 +74,8 @@ final class TableDrains {
       endTransaction(owner);
     }
     owner = transaction;
-    List<TableName> newTables = step.tables().stream().filter(table -> !drainsByTable.containsKey(table)).toList();
+    List<TableName> newTables =
+        step.tables().stream().filter(table -> !drainsByTable.containsKey(table)).toList();
     if (!newTables.isEmpty()) {
       TableSet tables = TableSet.of(newTables);
       var drain = new TableDrain(loop, tables, () -> isUsedByOthers(tables, transaction));
@@ -82,10 +84,19 @@ final class TableDrains {
     return step.maxStartMillis() == TableDrainStep.HOLD_ALL
         ? ADMITTED
         : CompletableFuture.allOf(
-            step.tables().stream().map(drainsByTable::get).distinct().map(drain -> drain.drainTransactions(step.maxStartMillis())).toArray(CompletableFuture<?>[]::new));
+            step.tables().stream()
+                .map(drainsByTable::get)
+                .distinct()
+                .map(drain -> drain.drainTransactions(step.maxStartMillis()))
+                .toArray(CompletableFuture<?>[]::new));
   }
 
   private boolean isUsedByOthers(TableSet tables, Transaction transaction) {
-    return parts.listParts().stream().anyMatch(other -> !other.equals(transaction) && other.isOpen() && other.usedTables.intersects(tables));
+    return parts.listParts().stream()
+        .anyMatch(
+            other ->
+                !other.equals(transaction)
+                    && other.isOpen()
+                    && other.usedTables.intersects(tables));
   }
 }

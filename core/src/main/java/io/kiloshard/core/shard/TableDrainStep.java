@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares an exclusive lock on all shards, which would otherwise deadlock with each transaction
- * that has used one of {@code tables} on one shard and needs it on another. See journal/ddl-under-load.md.
+ * that has used one of {@code tables} on one shard and needs it on another. See
+ * journal/ddl-under-load.md.
  *
  * <p>The first step, with {@link #HOLD_ALL}, holds the transactions that have not used the table on
  * the shard. Once all shards have it, the second admits those that began by {@code maxStartMillis},

@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.proxy.routing.DeadlockRetry;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -10,6 +8,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -21,6 +20,7 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.routing.DeadlockRetry;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlParser;
@@ -123,15 +123,20 @@ public final class DdlEngine {
       return CompletableFuture.completedFuture(result);
     }
     // The new catalog version ends the bucket moves that have copied the old claims.
-    return DeadlockRetry.runAttempts(context.getGateway(), () -> changeCatalog(
+    return DeadlockRetry.runAttempts(
         context.getGateway(),
-        context.getSettings(),
-        (access, catalog) ->
-            access
-                .storeCatalog(
-                    catalog.shardIds(), catalog.changeSchema(catalog.tables()), WriteScope.EMPTY)
-                .thenCompose(_ -> new ClaimTables(access).refillTables(isNamed))
-                .thenApply(_ -> result)));
+        () ->
+            changeCatalog(
+                context.getGateway(),
+                context.getSettings(),
+                (access, catalog) ->
+                    access
+                        .storeCatalog(
+                            catalog.shardIds(),
+                            catalog.changeSchema(catalog.tables()),
+                            WriteScope.EMPTY)
+                        .thenCompose(_ -> new ClaimTables(access).refillTables(isNamed))
+                        .thenApply(_ -> result)));
   }
 
   /** The description reveals a stale catalog, in which older indexes would look new. */
@@ -146,11 +151,15 @@ public final class DdlEngine {
   CompletableFuture<Result> changeSchema(
       QueryContext context, DdlStatement.SchemaChange change, List<String> replayStatements) {
     SessionSettings settings = context.getSettings();
-    return DeadlockRetry.runAttempts(context.getGateway(), () -> changeCatalog(
+    return DeadlockRetry.runAttempts(
         context.getGateway(),
-        settings,
-        (access, catalog) ->
-            new SchemaChanger(access, context, catalog).applyChange(change, replayStatements)));
+        () ->
+            changeCatalog(
+                context.getGateway(),
+                settings,
+                (access, catalog) ->
+                    new SchemaChanger(access, context, catalog)
+                        .applyChange(change, replayStatements)));
   }
 
   /**
@@ -204,12 +213,15 @@ public final class DdlEngine {
                     : effects);
     // Statements that lock the same table queue on the home shard, while they hold it on no other.
     ShardGateway gateway = context.getGateway();
-    return DeadlockRetry.runAttempts(gateway, () -> gateway
-        .runAtomically(
-            transaction ->
-                transaction.execute(Buckets.HOME_BUCKET, call).thenCompose(_ -> transaction
-                    .scatterCall(BucketSet.ALL, _ -> call))
-                    .thenApply(parts -> parts.getFirst().result())));
+    return DeadlockRetry.runAttempts(
+        gateway,
+        () ->
+            gateway.runAtomically(
+                transaction ->
+                    transaction
+                        .execute(Buckets.HOME_BUCKET, call)
+                        .thenCompose(_ -> transaction.scatterCall(BucketSet.ALL, _ -> call))
+                        .thenApply(parts -> parts.getFirst().result())));
   }
 
   private static CompletableFuture<Result> runMaintenance(

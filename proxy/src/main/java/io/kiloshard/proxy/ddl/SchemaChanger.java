@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.sql.ddl.LockedTables;
-import java.util.LinkedHashSet;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
@@ -21,11 +19,13 @@ import io.kiloshard.sql.ddl.BackfillTime;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.LockedTables;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.syntax.StatementSplitter;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -165,11 +165,20 @@ final class SchemaChanger {
     }
     var tables = new LinkedHashSet<TableName>();
     before.findRelation(before.targetOid()).ifPresent(target -> tables.add(target.name()));
-    LockedTables.listNames(change.sql()).forEach(name -> catalog.resolveTable(name, searchPath).ifPresent(table -> tables.add(table.name())));
+    LockedTables.listNames(change.sql())
+        .forEach(
+            name ->
+                catalog
+                    .resolveTable(name, searchPath)
+                    .ifPresent(table -> tables.add(table.name())));
     for (TableName name : List.copyOf(tables)) {
-      catalog.findTable(name).ifPresent(table -> table.globalUniqueKeys().forEach(key -> tables.add(key.claims())));
+      catalog
+          .findTable(name)
+          .ifPresent(table -> table.globalUniqueKeys().forEach(key -> tables.add(key.claims())));
     }
-    return tables.isEmpty() ? CompletableFuture.allOf() : access.drainTables(catalog.shardIds(), List.copyOf(tables));
+    return tables.isEmpty()
+        ? CompletableFuture.allOf()
+        : access.drainTables(catalog.shardIds(), List.copyOf(tables));
   }
 
   private String substituteTime(String sql, ShardSchema before) {

@@ -1,10 +1,9 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.routing.BucketSet;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.WriteRules;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link InsertValuesNode}. */
@@ -265,17 +265,21 @@ final class InsertValuesOperator implements Operator {
       ShardGateway gateway, InsertArguments arguments, int[] buckets) {
     var rows = new RowsByBucket(buckets);
     Function<BucketSet, ShardCall> callFactory =
-            share -> {
-              RenumberedSql text =
-                  plan.renderInsert(
-                      Arrays.stream(rows.findRows(share)).mapToObj(plan.rows()::get).toList());
-              return invalidation.createCall(
-                  invalidation.createStatement(Access.WRITE, text, arguments.types()),
-                  text.selectParameters(arguments.parameters()));
-            };
-    // Clients sort the rows of an upsert to prevent deadlocks. A subquery needs one snapshot, though.
-    boolean locksInOrder = plan.hasConflictClause() && !invalidation.effects().hasFlag(Effects.Flag.SCANS_ROWS);
-    return (locksInOrder ? gateway.scatterInOrder(rows.getBuckets(), callFactory) : gateway.scatterCall(rows.getBuckets(), callFactory))
+        share -> {
+          RenumberedSql text =
+              plan.renderInsert(
+                  Arrays.stream(rows.findRows(share)).mapToObj(plan.rows()::get).toList());
+          return invalidation.createCall(
+              invalidation.createStatement(Access.WRITE, text, arguments.types()),
+              text.selectParameters(arguments.parameters()));
+        };
+    // Clients sort the rows of an upsert to prevent deadlocks. A subquery needs one snapshot,
+    // though.
+    boolean locksInOrder =
+        plan.hasConflictClause() && !invalidation.effects().hasFlag(Effects.Flag.SCANS_ROWS);
+    return (locksInOrder
+            ? gateway.scatterInOrder(rows.getBuckets(), callFactory)
+            : gateway.scatterCall(rows.getBuckets(), callFactory))
         .thenCompose(
             replies ->
                 engine

@@ -40,31 +40,43 @@ public final class DeadlockRetry {
   }
 
   /** Each {@code attempt} must run atomically on {@code gateway}. */
-  public static CompletableFuture<Result> runAttempts(ShardGateway gateway, Supplier<CompletableFuture<Result>> attempt) {
+  public static CompletableFuture<Result> runAttempts(
+      ShardGateway gateway, Supplier<CompletableFuture<Result>> attempt) {
     // A savepoint cannot precede the snapshot of a REPEATABLE READ transaction.
-    return gateway instanceof RoutingGateway routing && !gateway.hasSingleSnapshot() && gateway.getCatalog().shardIds().size() > 1
+    return gateway instanceof RoutingGateway routing
+            && !gateway.hasSingleSnapshot()
+            && gateway.getCatalog().shardIds().size() > 1
         ? new DeadlockRetry(routing, attempt).runAll()
         : attempt.get();
   }
 
   private CompletableFuture<Result> runAll() {
-    return runAttempt(1).thenCompose(result -> transaction == null ? completedFuture(result) : transaction.releaseSavepoint(savepointIndex).thenApply(_ -> result));
+    return runAttempt(1)
+        .thenCompose(
+            result ->
+                transaction == null
+                    ? completedFuture(result)
+                    : transaction.releaseSavepoint(savepointIndex).thenApply(_ -> result));
   }
 
   private CompletableFuture<Result> runAttempt(int number) {
     return Futures.callSafely(attempt)
         .exceptionallyCompose(
             failure ->
-                number < maxAttemptCount && SqlException.from(failure).hasSqlState(SqlState.DEADLOCK_DETECTED)
+                number < maxAttemptCount
+                        && SqlException.from(failure).hasSqlState(SqlState.DEADLOCK_DETECTED)
                     ? undoAttempt()
                         .exceptionallyCompose(_ -> failedFuture(failure))
-                        .thenCompose(_ -> gateway.getClient().scheduleDelay(BACKOFF_MILLIS * number))
+                        .thenCompose(
+                            _ -> gateway.getClient().scheduleDelay(BACKOFF_MILLIS * number))
                         .thenCompose(_ -> runAttempt(number + 1))
                     : failedFuture(failure));
   }
 
   /** An implicit transaction has rolled back by itself. */
   private CompletableFuture<Void> undoAttempt() {
-    return transaction == null ? CompletableFuture.allOf() : transaction.rollbackToSavepoint(savepointIndex);
+    return transaction == null
+        ? CompletableFuture.allOf()
+        : transaction.rollbackToSavepoint(savepointIndex);
   }
 }

@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.proxy.transport.Futures;
-import java.util.ArrayList;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +18,10 @@ public interface ScatterGateway {
   /** Returns how many shards own the buckets, according to the current routing hint. */
   int countShards(BucketSet buckets);
 
-  /** Returns each owner's part of the buckets by ascending shard ID, according to the current routing hint. */
+  /**
+   * Returns each owner's part of the buckets by ascending shard ID, according to the current
+   * routing hint.
+   */
   List<BucketSet> splitByShard(BucketSet buckets);
 
   /** Merges the first rows of several sources. It may run more than once. */
@@ -56,9 +59,13 @@ public interface ScatterGateway {
    * As {@link #scatterCall}, on one shard after another by ascending ID, so that such calls cannot
    * deadlock with each other across shards. Only for a write that scans no rows.
    */
-  default CompletableFuture<List<ShardResult>> scatterInOrder(BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
+  default CompletableFuture<List<ShardResult>> scatterInOrder(
+      BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
     var results = new ArrayList<ShardResult>();
-    return Futures.runSequentially(splitByShard(buckets), share -> scatterCall(share, callFactory).thenAccept(results::addAll)).thenApply(_ -> results);
+    return Futures.runSequentially(
+            splitByShard(buckets),
+            share -> scatterCall(share, callFactory).thenAccept(results::addAll))
+        .thenApply(_ -> results);
   }
 
   /** Whether the statement runs at an isolation level above READ COMMITTED. */

@@ -29,7 +29,11 @@ public final class EarlyClaims {
 
   /** Returns the shard key of a held claim, or null. */
   public @Nullable String findShardKey(TableName table, UUID digest) {
-    return heldKeys.stream().filter(key -> key.table().equals(table) && key.digest().equals(digest)).findAny().map(Key::shardKey).orElse(null);
+    return heldKeys.stream()
+        .filter(key -> key.table().equals(table) && key.digest().equals(digest))
+        .findAny()
+        .map(Key::shardKey)
+        .orElse(null);
   }
 
   /** Must precede any statement of the transaction that can change the claim of {@code digest}. */

@@ -15,7 +15,8 @@ public final class LockedTables {
       cursor.acceptTokens("table");
     } else if (cursor.acceptTokens("drop", "table")) {
       cursor.acceptTokens("if", "exists");
-    } else if (cursor.acceptTokens("create", "index") || cursor.acceptTokens("create", "unique", "index")) {
+    } else if (cursor.acceptTokens("create", "index")
+        || cursor.acceptTokens("create", "unique", "index")) {
       while (!cursor.isAtEnd() && !cursor.acceptTokens("on")) {
         cursor.next();
       }

@@ -75,7 +75,7 @@ public final class ValuesPlanner {
         suffix,
         generatedIdCount,
         evaluatedCells,
-insert.onConflict() != null,
+        insert.onConflict() != null,
         !insert.getAssignments().isEmpty());
   }
 

@@ -1,10 +1,5 @@
 package io.kiloshard.tests.isolation;
 
-import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -19,13 +14,18 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed interleavings of sessions have the outcomes that they have in one PostgreSQL. */
@@ -178,30 +178,43 @@ class InterleavingTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
       DELETE FROM users              | ""      | COMMIT   | true  | 2
       DELETE FROM users              | ""      | ROLLBACK | false | 1
       UPDATE users SET email = 'old' | ""      | COMMIT   | false | 2
       UPDATE users SET email = 'old' | (email) | COMMIT   | true  | 2
       """)
-  void skippedInsertWaitsForTheWriterOfItsKey(String write, String target, String ending, boolean isInBlock, int expectedCount) throws Exception {
+  void skippedInsertWaitsForTheWriterOfItsKey(
+      String write, String target, String ending, boolean isInBlock, int expectedCount)
+      throws Exception {
     executeSql(holder, formatInsert(firstKey, "a"));
     executeSql(holder, "BEGIN", write);
     rival.setAutoCommit(!isInBlock);
-    Future<String> insert = startWaitingStatement(rival, "INSERT INTO users VALUES (%d, 'a', 'n'), (%1$d, 'b', 'm') ON CONFLICT %s DO NOTHING".formatted(secondKey, target));
+    Future<String> insert =
+        startWaitingStatement(
+            rival,
+            "INSERT INTO users VALUES (%d, 'a', 'n'), (%1$d, 'b', 'm') ON CONFLICT %s DO NOTHING"
+                .formatted(secondKey, target));
     executeSql(holder, ending);
     assertThat(insert.get()).isEqualTo("success");
     rival.setAutoCommit(true);
 
-    assertThat(queryLong(other, "SELECT count(*) FROM users WHERE id = " + secondKey)).isEqualTo(expectedCount);
-    assertThat(queryLong(other, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(expectedCount == 2 ? secondKey : firstKey);
+    assertThat(queryLong(other, "SELECT count(*) FROM users WHERE id = " + secondKey))
+        .isEqualTo(expectedCount);
+    assertThat(queryLong(other, "SELECT id FROM users WHERE email = 'a'"))
+        .isEqualTo(expectedCount == 2 ? secondKey : firstKey);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"DO NOTHING", "(email) DO UPDATE SET nickname = 'm'"})
   void repeatedKeyDoesNotDeadlockWithItsRival(String action) throws Exception {
     executeSql(holder, "BEGIN", formatInsert(firstKey, "a"));
-    Future<String> waiter = startWaitingStatement(rival, formatInsert(secondKey, "a") + " ON CONFLICT DO NOTHING");
+    Future<String> waiter =
+        startWaitingStatement(rival, formatInsert(secondKey, "a") + " ON CONFLICT DO NOTHING");
 
     String insert = formatInsert(secondKey, "a") + " ON CONFLICT " + action;
     assertBothSucceed(insert + ";" + insert, waiter);
@@ -209,9 +222,14 @@ class InterleavingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "CREATE INDEX ON savings (visits)", "TRUNCATE savings", "DROP TABLE savings", "ALTER TABLE savings ADD note text", "LOCK savings"
-  })
+  @ValueSource(
+      strings = {
+        "CREATE INDEX ON savings (visits)",
+        "TRUNCATE savings",
+        "DROP TABLE savings",
+        "ALTER TABLE savings ADD note text",
+        "LOCK savings"
+      })
   void tableLockWaitsForAYoungerTransaction(String sql) throws Exception {
     executeSql(rival, "BEGIN", Bank.formatUpdate("accounts", firstKey, 1));
     checkTableLockWaits(sql);
@@ -239,14 +257,19 @@ class InterleavingTest {
   void schemaChangeFailsInARealDeadlock() throws Exception {
     executeSql(rival, "BEGIN", Bank.formatUpdate("accounts", firstKey, 1));
     executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
-    Future<String> waiter = startWaitingStatement(holder, Bank.formatUpdate("accounts", firstKey, 1));
+    Future<String> waiter =
+        startWaitingStatement(holder, Bank.formatUpdate("accounts", firstKey, 1));
 
-    assertThat(List.of(tryExecuteSql(rival, "TRUNCATE savings"), waiter.get())).containsExactly("40P01", "success");
+    assertThat(List.of(tryExecuteSql(rival, "TRUNCATE savings"), waiter.get()))
+        .containsExactly("40P01", "success");
   }
 
   /** The statement waits for its first lock, and so must hold none of its later ones. */
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       SELECT FROM savings WHERE id IN (%d, %d) ORDER BY id FOR UPDATE
       SELECT FROM savings ORDER BY id FOR UPDATE
       INSERT INTO savings VALUES (%d, 0), (%d, 0) ON CONFLICT (id) DO UPDATE SET visits = 1
@@ -267,10 +290,17 @@ class InterleavingTest {
     String upsert =
         IntStream.range(0, 12)
             .mapToObj(id -> "(%d, '%1$d')".formatted(id))
-            .collect(Collectors.joining(", ", "INSERT INTO users VALUES ", " ON CONFLICT (email) DO UPDATE SET nickname = 'n'"));
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    "INSERT INTO users VALUES ",
+                    " ON CONFLICT (email) DO UPDATE SET nickname = 'n'"));
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int round = 0; round < 10; round++) {
-        List<Future<String>> outcomes = Stream.of(holder, rival, other).map(connection -> executor.submit(() -> tryExecuteSql(connection, upsert))).toList();
+        List<Future<String>> outcomes =
+            Stream.of(holder, rival, other)
+                .map(connection -> executor.submit(() -> tryExecuteSql(connection, upsert)))
+                .toList();
         for (Future<String> outcome : outcomes) {
           assertThat(outcome.get()).isEqualTo("success");
         }
@@ -281,9 +311,11 @@ class InterleavingTest {
   @Test
   void typeChangeWaitsForTheWriterOfAClaim() throws Exception {
     executeSql(holder, "BEGIN", "SAVEPOINT nested", formatInsert(firstKey, "b"));
-    Future<String> waiter = startWaitingStatement(rival, "ALTER TABLE users ALTER email TYPE varchar(31)");
+    Future<String> waiter =
+        startWaitingStatement(rival, "ALTER TABLE users ALTER email TYPE varchar(31)");
 
-    assertBothSucceed("INSERT INTO users (id, email) SELECT n, n FROM generate_series(2000, 2020) n", waiter);
+    assertBothSucceed(
+        "INSERT INTO users (id, email) SELECT n, n FROM generate_series(2000, 2020) n", waiter);
   }
 
   @Test
@@ -292,7 +324,9 @@ class InterleavingTest {
     executeSql(holder, "UPDATE savings SET visits = 7 WHERE id = " + firstKey);
     executeSql(holder, "BEGIN", Bank.formatUpdate("savings", firstKey, 0));
     Future<String> head = startWaitingStatement(other, Bank.formatUpdate("savings", firstKey, 0));
-    Future<String> deletion = CompletableFuture.supplyAsync(() -> tryExecuteSql(rival, "DELETE FROM savings WHERE visits = 7"));
+    Future<String> deletion =
+        CompletableFuture.supplyAsync(
+            () -> tryExecuteSql(rival, "DELETE FROM savings WHERE visits = 7"));
     Thread.sleep(2000);
     try (Connection inserter = bank.openConnection(0)) {
       executeSql(inserter, "UPDATE savings SET visits = 7 WHERE id = " + secondKey);
@@ -307,7 +341,10 @@ class InterleavingTest {
   @ExpectedToFail("journal/bug-do-nothing-locks-existing-key.md")
   void skippedInsertOfAQueryLocksNoRow() throws SQLException {
     executeSql(holder, formatInsert(firstKey, "a"));
-    executeSql(holder, "BEGIN", "INSERT INTO users (id, email) SELECT id, 'a' FROM savings ON CONFLICT DO NOTHING");
+    executeSql(
+        holder,
+        "BEGIN",
+        "INSERT INTO users (id, email) SELECT id, 'a' FROM savings ON CONFLICT DO NOTHING");
 
     assertThat(queryRows(rival, "SELECT FROM users FOR UPDATE SKIP LOCKED")).hasSize(1);
   }
@@ -317,7 +354,9 @@ class InterleavingTest {
   void sortedQueryLocksInKeyOrder() throws Exception {
     executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
     executeSql(rival, "BEGIN");
-    Future<String> waiter = startWaitingStatement(rival, "SELECT FROM savings ORDER BY id <> %d FOR UPDATE".formatted(secondKey));
+    Future<String> waiter =
+        startWaitingStatement(
+            rival, "SELECT FROM savings ORDER BY id <> %d FOR UPDATE".formatted(secondKey));
 
     assertBothSucceed(Bank.formatUpdate("savings", firstKey, 1), waiter);
   }

@@ -24,19 +24,25 @@ final class OrderedLocks {
   /** Takes over {@code portals}, which have their snapshots and have not read a row. */
   static CompletableFuture<List<Result>> lockRows(List<ShardResult> portals) {
     var results = new ArrayList<Result>();
-    portals.stream().sorted(Comparator.comparingInt(ShardResult::shardId)).forEach(portal -> results.add(portal.result()));
+    portals.stream()
+        .sorted(Comparator.comparingInt(ShardResult::shardId))
+        .forEach(portal -> results.add(portal.result()));
     CompletableFuture<Void> locked =
         Futures.runSequentially(
             IntStream.range(0, results.size()).boxed().toList(),
-            index -> fetchRows(results.get(index), new RowBatchBuilder()).thenAccept(rows -> results.set(index, rows)));
-    return Results.cleanUpOnFailure(locked, () -> Results.closeAll(results)).thenApply(_ -> results);
+            index ->
+                fetchRows(results.get(index), new RowBatchBuilder())
+                    .thenAccept(rows -> results.set(index, rows)));
+    return Results.cleanUpOnFailure(locked, () -> Results.closeAll(results))
+        .thenApply(_ -> results);
   }
 
   private static CompletableFuture<Result> fetchRows(Result batch, RowBatchBuilder rows) {
     rows.appendBatch(batch.rows());
     Result.Continuation continuation = batch.continuation();
     return continuation == null || rows.getLength() >= MAX_SHARD_BYTES
-        ? CompletableFuture.completedFuture(new Result(rows.build(), batch.commandTag(), continuation))
+        ? CompletableFuture.completedFuture(
+            new Result(rows.build(), batch.commandTag(), continuation))
         : continuation.fetchNext().thenCompose(next -> fetchRows(next, rows));
   }
 }

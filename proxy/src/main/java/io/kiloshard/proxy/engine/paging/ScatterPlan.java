@@ -1,8 +1,7 @@
 package io.kiloshard.proxy.engine.paging;
 
-import io.kiloshard.core.shard.Effects;
-import java.util.function.Function;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
@@ -19,6 +18,7 @@ import io.kiloshard.sql.plan.CacheablePage;
 import io.kiloshard.sql.plan.ShortKeyList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,8 @@ public final class ScatterPlan {
             .reduce(visibleColumnCount, Math::max);
     isSorted = !sortKeys.isEmpty();
     isRepeatable = locking.isEmpty() && query.access() == ShardStatement.Access.READ;
-    locksInOrder = isSorted && !locking.isEmpty() && !query.effects().hasFlag(Effects.Flag.OBSERVES_LOCKS);
+    locksInOrder =
+        isSorted && !locking.isEmpty() && !query.effects().hasFlag(Effects.Flag.OBSERVES_LOCKS);
   }
 
   /** Returns the selected rows without the hidden columns. Neither count may be negative. */
@@ -190,9 +191,12 @@ public final class ScatterPlan {
       Parameters parameters,
       KeyPruner pruner,
       long rowCount) {
-    Function<BucketSet, ShardCall> callFactory = share -> createCall(pruner.pruneKeys(parameters, share), pruner.isExact(), rowCount);
+    Function<BucketSet, ShardCall> callFactory =
+        share -> createCall(pruner.pruneKeys(parameters, share), pruner.isExact(), rowCount);
     if (locksInOrder && gateway.countShards(buckets) > 1) {
-      return gateway.scatterCall(buckets, callFactory.andThen(call -> call.withFetchSize(0))).thenCompose(OrderedLocks::lockRows);
+      return gateway
+          .scatterCall(buckets, callFactory.andThen(call -> call.withFetchSize(0)))
+          .thenCompose(OrderedLocks::lockRows);
     }
     return gateway
         .scatterCall(buckets, callFactory)

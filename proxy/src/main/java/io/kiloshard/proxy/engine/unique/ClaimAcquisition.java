@@ -45,7 +45,8 @@ final class ClaimAcquisition {
     // A rival that waits for an early claim's row has locked the claim.
     var earlyClaims = new ArrayList<Claim>();
     for (Claim claim : claims) {
-      String shardKey = gateway.getEarlyClaims().findShardKey(store.getSql().key().claims(), claim.digest());
+      String shardKey =
+          gateway.getEarlyClaims().findShardKey(store.getSql().key().claims(), claim.digest());
       if (shardKey != null && !(areWritten && shardKey.equals(claim.shardKey()))) {
         earlyClaims.add(claim.withShardKey(shardKey));
       }
@@ -55,11 +56,14 @@ final class ClaimAcquisition {
         .thenCompose(
             ownRows -> {
               ownRows.forEach((digest, own) -> holders.put(digest, requireNonNull(own.shardKey())));
-              return lockClaims(claims.stream().filter(claim -> !ownRows.containsKey(claim.digest())).toList(), locksInOrder);
+              return lockClaims(
+                  claims.stream().filter(claim -> !ownRows.containsKey(claim.digest())).toList(),
+                  locksInOrder);
             });
   }
 
-  private CompletableFuture<Map<UUID, String>> lockClaims(List<Claim> claims, boolean locksInOrder) {
+  private CompletableFuture<Map<UUID, String>> lockClaims(
+      List<Claim> claims, boolean locksInOrder) {
     Map<UUID, Claim> claimsByDigest =
         claims.stream().collect(Collectors.toMap(Claim::digest, claim -> claim));
     return store

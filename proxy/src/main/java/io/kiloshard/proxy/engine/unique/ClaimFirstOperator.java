@@ -46,7 +46,8 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
         () ->
             general.insertRow(
                 context,
-                parameters, canSpeculate,
+                parameters,
+                canSpeculate,
                 keyTexts.stream().map(texts -> Claim.ofTexts(texts, shardKey.getFirst())).toList());
     SessionGateway session = context.getGateway().findRestartableSession().orElse(null);
     // A transaction with locks must not wait for a claim outside itself, and cannot be restarted.

@@ -44,23 +44,29 @@ final class ClaimKeysOperator implements Operator {
     return node.statement() instanceof Insert
         ? insertRows(
             context,
-            parameters, context.getGateway().canSpeculate(),
+            parameters,
+            context.getGateway().canSpeculate(),
             (loaded, transaction) -> loaded.predictor().predictClaims(transaction, parameters))
         : runWrite(context, (_, execution) -> execution.executeWrite(write, parameters));
   }
 
-  /** As {@link #execute} for an INSERT of one row, with one known claim for each key. If {@code canSpeculate}, the statement has had no effect and may be repeated. */
+  /**
+   * As {@link #execute} for an INSERT of one row, with one known claim for each key. If {@code
+   * canSpeculate}, the statement has had no effect and may be repeated.
+   */
   CompletableFuture<Result> insertRow(
       QueryContext context, Parameters parameters, boolean canSpeculate, List<Claim> claims) {
     return insertRows(
         context,
-        parameters, canSpeculate,
+        parameters,
+        canSpeculate,
         (_, _) -> completedFuture(claims.stream().map(claim -> Map.of(0, claim)).toList()));
   }
 
   private CompletableFuture<Result> insertRows(
       QueryContext context,
-      Parameters parameters, boolean canSpeculate,
+      Parameters parameters,
+      boolean canSpeculate,
       BiFunction<UniqueInsert, QueryContext, CompletableFuture<List<Map<Integer, Claim>>>>
           claimFinder) {
     return loadInsert(context, (Insert) node.statement())
@@ -74,7 +80,12 @@ final class ClaimKeysOperator implements Operator {
                             .thenCompose(
                                 claims ->
                                     loaded.insertRows(
-                                        transaction, execution, write, parameters, claims, canSpeculate))));
+                                        transaction,
+                                        execution,
+                                        write,
+                                        parameters,
+                                        claims,
+                                        canSpeculate))));
   }
 
   @Override

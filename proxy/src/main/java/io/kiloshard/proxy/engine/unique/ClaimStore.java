@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.proxy.transport.Futures;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -30,7 +28,9 @@ import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.proxy.transaction.EarlyClaims;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.KeySql;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -129,7 +129,12 @@ public final class ClaimStore {
                     KeySql.formatShardKey(table, "t"),
                     sql.isPlain() ? "KEY SHARE" : "SHARE"));
     findRows = createStatement(Access.READ, table, search + " OFFSET 0)");
-    findHeldClaims = createStatement(Access.READ, table, "%s AND %s = k.shard_key OFFSET 0)".formatted(search, KeySql.formatShardKey(table, "t")));
+    findHeldClaims =
+        createStatement(
+            Access.READ,
+            table,
+            "%s AND %s = k.shard_key OFFSET 0)"
+                .formatted(search, KeySql.formatShardKey(table, "t")));
     findCommittedRow =
         createStatement(
             Access.READ,
@@ -233,23 +238,35 @@ public final class ClaimStore {
    * Claims distinct keys of rows that are about to be written. Returns the shard key of each
    * existing row that has one of them, and locks those rows.
    */
-  CompletableFuture<Map<UUID, String>> reserveKeys(ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
-    return new ClaimAcquisition(this, gateway, /* areWritten= */ false).acquireClaims(claims, locksInOrder);
+  CompletableFuture<Map<UUID, String>> reserveKeys(
+      ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
+    return new ClaimAcquisition(this, gateway, /* areWritten= */ false)
+        .acquireClaims(claims, locksInOrder);
   }
 
   /**
    * Locks or creates the claims. Each row has the digest, the shard key, whether the claim is new
-   * and, if its row may still be on its way, the negated token. With {@code locksInOrder}, it locks on one shard after another.
+   * and, if its row may still be on its way, the negated token. With {@code locksInOrder}, it locks
+   * on one shard after another.
    */
-  CompletableFuture<List<byte[][]>> lockClaims(ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
+  CompletableFuture<List<byte[][]>> lockClaims(
+      ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
     if (!locksInOrder) {
       return scatterClaims(gateway, lockClaims, claims, ClaimStore::getClaimBucket);
     }
-    var claimsByBucket = new RowsByBucket(claims.stream().mapToInt(ClaimStore::getClaimBucket).toArray());
+    var claimsByBucket =
+        new RowsByBucket(claims.stream().mapToInt(ClaimStore::getClaimBucket).toArray());
     var rows = new ArrayList<byte[][]>();
     return Futures.runSequentially(
             gateway.splitByShard(claimsByBucket.getBuckets()),
-            share -> lockClaims(gateway, Arrays.stream(claimsByBucket.findRows(share)).mapToObj(claims::get).toList(), /* locksInOrder= */ false).thenAccept(rows::addAll))
+            share ->
+                lockClaims(
+                        gateway,
+                        Arrays.stream(claimsByBucket.findRows(share))
+                            .mapToObj(claims::get)
+                            .toList(),
+                        /* locksInOrder= */ false)
+                    .thenAccept(rows::addAll))
         .thenApply(_ -> rows);
   }
 
@@ -274,8 +291,11 @@ public final class ClaimStore {
         .thenCompose(ClaimStore::collectRows)
         .thenApply(
             rows -> {
-              Set<UUID> digests = rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet());
-              return claims.stream().filter(claim -> digests.contains(claim.digest())).collect(Collectors.toMap(Claim::digest, claim -> claim));
+              Set<UUID> digests =
+                  rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet());
+              return claims.stream()
+                  .filter(claim -> digests.contains(claim.digest()))
+                  .collect(Collectors.toMap(Claim::digest, claim -> claim));
             });
   }
 

@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Finds the rows of an INSERT that ON CONFLICT DO NOTHING will skip, without a lock on the rows that
- * have their keys. The INSERT still runs on the shards of those rows, for its errors and for
+ * Finds the rows of an INSERT that ON CONFLICT DO NOTHING will skip, without a lock on the rows
+ * that have their keys. The INSERT still runs on the shards of those rows, for its errors and for
  * PostgreSQL's wait for their writers. If one has lost its key by then, the statement is repeated.
  */
 final class ExistingKeys {
@@ -43,7 +43,9 @@ final class ExistingKeys {
 
   /** Must precede the statement's writes. {@code claimsByRow} has its keys of {@code arbiter}. */
   CompletableFuture<Void> findHolders(ClaimStore arbiter, Map<Integer, Claim> claimsByRow) {
-    Map<UUID, Claim> claims = claimsByRow.values().stream().collect(Collectors.toMap(Claim::digest, claim -> claim, (first, _) -> first));
+    Map<UUID, Claim> claims =
+        claimsByRow.values().stream()
+            .collect(Collectors.toMap(Claim::digest, claim -> claim, (first, _) -> first));
     return arbiter
         .readClaims(gateway, claims.keySet())
         .thenCompose(
@@ -52,7 +54,8 @@ final class ExistingKeys {
               versions.forEach(
                   (digest, version) -> {
                     if (version.getFirst() != null) {
-                      candidates.add(requireNonNull(claims.get(digest)).withShardKey(version.getFirst()));
+                      candidates.add(
+                          requireNonNull(claims.get(digest)).withShardKey(version.getFirst()));
                     }
                   });
               return arbiter.findHeldClaims(gateway, candidates);
@@ -80,16 +83,26 @@ final class ExistingKeys {
         .exceptionallyCompose(
             failure ->
                 failedFuture(
-                    UNRELATED_ERROR_CLASSES.contains(SqlException.from(failure).getSqlState().substring(0, 2)) ? failure : new ReadConflictException()))
-        .thenCompose(_ -> Futures.runSequentially(heldKeys.entrySet(), entry -> requireHolders(write, entry.getKey(), entry.getValue())));
+                    UNRELATED_ERROR_CLASSES.contains(
+                            SqlException.from(failure).getSqlState().substring(0, 2))
+                        ? failure
+                        : new ReadConflictException()))
+        .thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    heldKeys.entrySet(),
+                    entry -> requireHolders(write, entry.getKey(), entry.getValue())));
   }
 
-  private CompletableFuture<Void> requireHolders(ClaimingWrite write, ClaimStore arbiter, Map<UUID, Claim> expected) {
+  private CompletableFuture<Void> requireHolders(
+      ClaimingWrite write, ClaimStore arbiter, Map<UUID, Claim> expected) {
     return arbiter
         .findHeldClaims(gateway, List.copyOf(expected.values()))
         .thenAccept(
             held -> {
-              if (held.size() < expected.size() || expected.keySet().stream().anyMatch(digest -> write.findWrittenKey(arbiter, digest).isPresent())) {
+              if (held.size() < expected.size()
+                  || expected.keySet().stream()
+                      .anyMatch(digest -> write.findWrittenKey(arbiter, digest).isPresent())) {
                 throw new ReadConflictException();
               }
             });

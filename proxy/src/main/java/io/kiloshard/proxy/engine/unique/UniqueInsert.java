@@ -110,9 +110,11 @@ record UniqueInsert(
       ClaimingWrite write,
       Operator whole,
       Parameters parameters,
-      List<Map<Integer, Claim>> claimsByKey, boolean canSpeculate) {
+      List<Map<Integer, Claim>> claimsByKey,
+      boolean canSpeculate) {
     arbiters.forEach(write::trackArbiter);
-    return new Execution(this, context, write, whole, parameters, claimsByKey).insertSegments(canSpeculate);
+    return new Execution(this, context, write, whole, parameters, claimsByKey)
+        .insertSegments(canSpeculate);
   }
 
   /** The rows from {@code start} to before {@code end}. */
@@ -155,11 +157,14 @@ record UniqueInsert(
     CompletableFuture<String> insertSegments(boolean canSpeculate) {
       boolean skipsLocks = canSpeculate && !plan.arbiters.isEmpty() && !updatesOnConflict();
       var allRows = new RowRange(0, plan.text.getRowCount());
-      return Futures.runSequentially(skipsLocks ? plan.arbiters : List.of(), arbiter -> existingKeys.findHolders(arbiter, listClaims(arbiter, allRows)))
+      return Futures.runSequentially(
+              skipsLocks ? plan.arbiters : List.of(),
+              arbiter -> existingKeys.findHolders(arbiter, listClaims(arbiter, allRows)))
           .thenCompose(
               _ -> {
                 holdersByRow.putAll(existingKeys.getHoldersByRow());
-                return existingKeys.runInsert(write, () -> Futures.runSequentially(splitAtDuplicates(), this::insertSegment));
+                return existingKeys.runInsert(
+                    write, () -> Futures.runSequentially(splitAtDuplicates(), this::insertSegment));
               })
           .thenApply(_ -> "INSERT 0 " + affectedCount);
     }
@@ -224,7 +229,10 @@ record UniqueInsert(
         }
       }
       return store
-          .reserveKeys(context.getGateway(), List.copyOf(distinct.values()), /* locksInOrder= */ isArbiter && distinct.size() > 1)
+          .reserveKeys(
+              context.getGateway(),
+              List.copyOf(distinct.values()),
+              /* locksInOrder= */ isArbiter && distinct.size() > 1)
           .thenAccept(
               holders -> {
                 distinct.forEach(
