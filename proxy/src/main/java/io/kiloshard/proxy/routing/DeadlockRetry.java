@@ -23,7 +23,7 @@ public final class DeadlockRetry {
   /** A cycle through a lock of an earlier statement outlasts every attempt, and must end soon. */
   private static final int MAX_ATTEMPT_COUNT_WITH_LOCKS = 2;
 
-  private static final int BACKOFF_MILLIS = 200;
+  private static final long BACKOFF_MILLIS = 200;
 
   private final RoutingGateway gateway;
   private final Supplier<CompletableFuture<Result>> attempt;
