@@ -8,6 +8,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -19,6 +20,7 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.routing.DeadlockRetry;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlParser;
@@ -121,15 +123,20 @@ public final class DdlEngine {
       return CompletableFuture.completedFuture(result);
     }
     // The new catalog version ends the bucket moves that have copied the old claims.
-    return changeCatalog(
+    return DeadlockRetry.runAttempts(
         context.getGateway(),
-        context.getSettings(),
-        (access, catalog) ->
-            access
-                .storeCatalog(
-                    catalog.shardIds(), catalog.changeSchema(catalog.tables()), WriteScope.EMPTY)
-                .thenCompose(_ -> new ClaimTables(access).refillTables(isNamed))
-                .thenApply(_ -> result));
+        () ->
+            changeCatalog(
+                context.getGateway(),
+                context.getSettings(),
+                (access, catalog) ->
+                    access
+                        .storeCatalog(
+                            catalog.shardIds(),
+                            catalog.changeSchema(catalog.tables()),
+                            WriteScope.EMPTY)
+                        .thenCompose(_ -> new ClaimTables(access).refillTables(isNamed))
+                        .thenApply(_ -> result)));
   }
 
   /** The description reveals a stale catalog, in which older indexes would look new. */
@@ -144,11 +151,15 @@ public final class DdlEngine {
   CompletableFuture<Result> changeSchema(
       QueryContext context, DdlStatement.SchemaChange change, List<String> replayStatements) {
     SessionSettings settings = context.getSettings();
-    return changeCatalog(
+    return DeadlockRetry.runAttempts(
         context.getGateway(),
-        settings,
-        (access, catalog) ->
-            new SchemaChanger(access, context, catalog).applyChange(change, replayStatements));
+        () ->
+            changeCatalog(
+                context.getGateway(),
+                settings,
+                (access, catalog) ->
+                    new SchemaChanger(access, context, catalog)
+                        .applyChange(change, replayStatements)));
   }
 
   /**
@@ -200,13 +211,17 @@ public final class DdlEngine {
                 lock.isAccessExclusive()
                     ? effects.withFlags(Effects.Flag.LOCKS_EXCLUSIVELY)
                     : effects);
-    return context
-        .getGateway()
-        .runAtomically(
-            gateway ->
-                gateway
-                    .scatterCall(BucketSet.ALL, _ -> call)
-                    .thenApply(parts -> parts.getFirst().result()));
+    // Statements that lock the same table queue on the home shard, while they hold it on no other.
+    ShardGateway gateway = context.getGateway();
+    return DeadlockRetry.runAttempts(
+        gateway,
+        () ->
+            gateway.runAtomically(
+                transaction ->
+                    transaction
+                        .execute(Buckets.HOME_BUCKET, call)
+                        .thenCompose(_ -> transaction.scatterCall(BucketSet.ALL, _ -> call))
+                        .thenApply(parts -> parts.getFirst().result())));
   }
 
   private static CompletableFuture<Result> runMaintenance(

@@ -19,11 +19,13 @@ import io.kiloshard.sql.ddl.BackfillTime;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.LockedTables;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.syntax.StatementSplitter;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -115,7 +117,7 @@ final class SchemaChanger {
     CompletableFuture<Result> result =
         before.thenCompose(
             schema ->
-                drainTarget(change.kind(), schema)
+                drainTargets(change, schema)
                     .thenCompose(_ -> executeWithClientTime(change.sql(), schema)));
     CompletableFuture<ShardSchema> after =
         result.thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change));
@@ -154,14 +156,29 @@ final class SchemaChanger {
         .thenApply(_ -> names);
   }
 
-  private CompletableFuture<?> drainTarget(ChangeKind kind, ShardSchema before) {
-    Relation target = before.findRelation(before.targetOid()).orElse(null);
-    return target == null
-            || kind == ChangeKind.CREATE_TABLE
-            || kind == ChangeKind.VALIDATE_CONSTRAINT
-            || catalog.shardIds().size() == 1
+  /** A writer locks a table and its claim tables in either order, so they are drained together. */
+  private CompletableFuture<?> drainTargets(DdlStatement.SchemaChange change, ShardSchema before) {
+    if (change.kind() == ChangeKind.CREATE_TABLE
+        || change.kind() == ChangeKind.VALIDATE_CONSTRAINT
+        || catalog.shardIds().size() == 1) {
+      return CompletableFuture.allOf();
+    }
+    var tables = new LinkedHashSet<TableName>();
+    before.findRelation(before.targetOid()).ifPresent(target -> tables.add(target.name()));
+    LockedTables.listNames(change.sql())
+        .forEach(
+            name ->
+                catalog
+                    .resolveTable(name, searchPath)
+                    .ifPresent(table -> tables.add(table.name())));
+    for (TableName name : List.copyOf(tables)) {
+      catalog
+          .findTable(name)
+          .ifPresent(table -> table.globalUniqueKeys().forEach(key -> tables.add(key.claims())));
+    }
+    return tables.isEmpty()
         ? CompletableFuture.allOf()
-        : access.drainTable(catalog.shardIds(), target.name());
+        : access.drainTables(catalog.shardIds(), List.copyOf(tables));
   }
 
   private String substituteTime(String sql, ShardSchema before) {

@@ -28,7 +28,9 @@ import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.proxy.transaction.EarlyClaims;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.KeySql;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -69,6 +71,7 @@ public final class ClaimStore {
   private final ShardStatement readClaims;
   private final ShardStatement lockRows;
   private final ShardStatement findRows;
+  private final ShardStatement findHeldClaims;
   private final ShardStatement findCommittedRow;
 
   public ClaimStore(Catalog catalog, Table table, GlobalUniqueKey key) {
@@ -126,6 +129,12 @@ public final class ClaimStore {
                     KeySql.formatShardKey(table, "t"),
                     sql.isPlain() ? "KEY SHARE" : "SHARE"));
     findRows = createStatement(Access.READ, table, search + " OFFSET 0)");
+    findHeldClaims =
+        createStatement(
+            Access.READ,
+            table,
+            "%s AND %s = k.shard_key OFFSET 0)"
+                .formatted(search, KeySql.formatShardKey(table, "t")));
     findCommittedRow =
         createStatement(
             Access.READ,
@@ -219,7 +228,7 @@ public final class ClaimStore {
       }
     }
     return new ClaimAcquisition(this, gateway, /* areWritten= */ true)
-        .acquireClaims(claims)
+        .acquireClaims(claims, /* locksInOrder= */ false)
         .thenApply(
             holders ->
                 claims.stream().filter(claim -> holders.containsKey(claim.digest())).findFirst());
@@ -229,16 +238,36 @@ public final class ClaimStore {
    * Claims distinct keys of rows that are about to be written. Returns the shard key of each
    * existing row that has one of them, and locks those rows.
    */
-  CompletableFuture<Map<UUID, String>> reserveKeys(ShardGateway gateway, List<Claim> claims) {
-    return new ClaimAcquisition(this, gateway, /* areWritten= */ false).acquireClaims(claims);
+  CompletableFuture<Map<UUID, String>> reserveKeys(
+      ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
+    return new ClaimAcquisition(this, gateway, /* areWritten= */ false)
+        .acquireClaims(claims, locksInOrder);
   }
 
   /**
    * Locks or creates the claims. Each row has the digest, the shard key, whether the claim is new
-   * and, if its row may still be on its way, the negated token.
+   * and, if its row may still be on its way, the negated token. With {@code locksInOrder}, it locks
+   * on one shard after another.
    */
-  CompletableFuture<List<byte[][]>> lockClaims(ShardGateway gateway, List<Claim> claims) {
-    return scatterClaims(gateway, lockClaims, claims, ClaimStore::getClaimBucket);
+  CompletableFuture<List<byte[][]>> lockClaims(
+      ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
+    if (!locksInOrder) {
+      return scatterClaims(gateway, lockClaims, claims, ClaimStore::getClaimBucket);
+    }
+    var claimsByBucket =
+        new RowsByBucket(claims.stream().mapToInt(ClaimStore::getClaimBucket).toArray());
+    var rows = new ArrayList<byte[][]>();
+    return Futures.runSequentially(
+            gateway.splitByShard(claimsByBucket.getBuckets()),
+            share ->
+                lockClaims(
+                        gateway,
+                        Arrays.stream(claimsByBucket.findRows(share))
+                            .mapToObj(claims::get)
+                            .toList(),
+                        /* locksInOrder= */ false)
+                    .thenAccept(rows::addAll))
+        .thenApply(_ -> rows);
   }
 
   CompletableFuture<?> updateClaims(ShardGateway gateway, List<Claim> claims) {
@@ -251,6 +280,23 @@ public final class ClaimStore {
   CompletableFuture<Set<UUID>> lockRows(ShardGateway gateway, List<Claim> claims) {
     return scatterClaims(gateway, lockRows, claims, this::getRowBucket)
         .thenApply(rows -> rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet()));
+  }
+
+  /** Returns those of {@code claims} that have a visible row, by digest. It takes no lock. */
+  CompletableFuture<Map<UUID, Claim>> findHeldClaims(ShardGateway gateway, List<Claim> claims) {
+    if (claims.isEmpty()) {
+      return completedFuture(Map.of());
+    }
+    return scatterRecords(gateway, findHeldClaims, claims, this::getRowBucket)
+        .thenCompose(ClaimStore::collectRows)
+        .thenApply(
+            rows -> {
+              Set<UUID> digests =
+                  rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet());
+              return claims.stream()
+                  .filter(claim -> digests.contains(claim.digest()))
+                  .collect(Collectors.toMap(Claim::digest, claim -> claim));
+            });
   }
 
   /**
