@@ -21,6 +21,9 @@ A shard runs foreign key actions and AFTER triggers at the end of each statement
 **Failed attempt.** Refusing every MERGE with an INSERT and an AFTER trigger that reads the target broke an existing test, whose clauses write different shard keys.
 The refusal is now decided when the statement runs, for each shard key.
 
+A model tester then found that it still refused an upsert under a trigger that totals the rows, and a cascading DELETE beside other clauses.
+`Recomputations` now recognizes the first, and the DELETE runs last where that removes the dependency.
+
 **Cost.** An INSERT into a sharded table needs IDs and routing from the proxy, so it cannot join the other clauses. If it depends on them for one shard key, the MERGE gets `0A000`.
 
 **Tests.** `merge-clauses.sql`, `write-visibility.sql`.

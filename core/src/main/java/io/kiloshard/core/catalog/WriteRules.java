@@ -30,6 +30,8 @@ public record WriteRules(
    *
    * @param assignedColumns those that it can set in the row to be stored
    * @param readsKey whether it can depend on the row's shard key or routing ID
+   * @param isRecomputation whether it has no WHEN condition, and each call overwrites what the
+   *     earlier calls for the same group of rows have stored
    */
   public record Trigger(
       boolean isBefore,
@@ -37,7 +39,8 @@ public record WriteRules(
       TableAccess access,
       List<String> assignedColumns,
       boolean readsKey,
-      boolean hasTransitionTable) {}
+      boolean hasTransitionTable,
+      boolean isRecomputation) {}
 
   /** A CHECK constraint, and the columns that its SQL {@code expression} reads. */
   public record Check(String name, String expression, List<String> columns) {}

@@ -75,7 +75,13 @@ record WriteRulesBuilder(ShardSchema schema, RoutineAnalyzer analyzer) {
                     body.readsField(key)
                         || function.isEmpty()
                             && trigger.definition().contains(SqlText.quoteLiteral(key))),
-        Lexer.tokenize(trigger.definition()).stream().anyMatch(token -> token.is("referencing")));
+        Lexer.tokenize(trigger.definition()).stream().anyMatch(token -> token.is("referencing")),
+        Lexer.tokenize(trigger.definition()).stream()
+                .noneMatch(
+                    token -> token.is("when") || token.is("referencing") || token.is("constraint"))
+            && function
+                .filter(definition -> analyzer.isRecomputation(definition, table))
+                .isPresent());
   }
 
   private static List<WriteRules.Check> listKeyChecks(Table table, Relation relation) {

@@ -34,6 +34,7 @@ public final class WriteReach {
   private final Set<Table> readTables = new HashSet<>();
   private final Set<Table> changedTables = new HashSet<>();
   private final Set<Write> visitedWrites = new HashSet<>();
+  private boolean precedesInsert;
   private boolean mayReadAnyTable;
   private boolean mayChangeAnyTable;
 
@@ -54,6 +55,17 @@ public final class WriteReach {
   /** Returns the reach of the second phase: foreign key actions and AFTER triggers. */
   public static WriteReach findEndPhase(Catalog catalog, Block write) {
     var reach = new WriteReach(catalog);
+    listWrites(write).forEach(part -> reach.addEndPhase(part, write.statement::assignsAny));
+    return reach;
+  }
+
+  /**
+   * As {@link #findEndPhase}, without what a later INSERT into the same table makes a trigger
+   * repeat.
+   */
+  public static WriteReach findEndPhaseBeforeInsert(Catalog catalog, Block write) {
+    var reach = new WriteReach(catalog);
+    reach.precedesInsert = true;
     listWrites(write).forEach(part -> reach.addEndPhase(part, write.statement::assignsAny));
     return reach;
   }
@@ -108,6 +120,8 @@ public final class WriteReach {
     var rowPhase = new WriteReach(catalog);
     var endPhase = new WriteReach(catalog);
     rowPhase.addRowPhase(insert);
+    // With a global unique key, a later part can also update rows.
+    endPhase.precedesInsert = table.globalUniqueKeys().isEmpty();
     endPhase.addEndPhase(insert, _ -> false);
     return endPhase.conflictsWith(rowPhase);
   }
@@ -176,6 +190,13 @@ public final class WriteReach {
 
   private void addEndPhase(Write write, Predicate<List<String>> assignsAny) {
     for (WriteRules.Trigger trigger : listTriggers(write, false)) {
+      if (precedesInsert && visitedWrites.isEmpty() && isRepeatedByInsert(trigger, write.table)) {
+        trigger
+            .access()
+            .writes()
+            .forEach(name -> catalog.findTable(name).ifPresent(changedTables::add));
+        continue;
+      }
       addAccess(trigger.access());
       if (trigger.hasTransitionTable()) {
         readTables.add(write.table);
@@ -205,6 +226,18 @@ public final class WriteReach {
         }
       }
     }
+  }
+
+  /** No other trigger may read a table, because it could see a value that is not final. */
+  private static boolean isRepeatedByInsert(WriteRules.Trigger trigger, Table table) {
+    WriteRules rules = table.writeRules();
+    return trigger.isRecomputation()
+        && trigger.events().contains(Event.INSERT)
+        && !table.hasTrait(Table.Trait.PARTITIONED)
+        && !table.hasTrait(Table.Trait.PARTITION)
+        && rules != null
+        && rules.triggers().stream().filter(other -> !other.access().reads().isEmpty()).count()
+            == 1;
   }
 
   private boolean assignsImplicitly(Write write, List<String> columnNames) {

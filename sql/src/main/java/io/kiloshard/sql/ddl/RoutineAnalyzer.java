@@ -13,6 +13,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.KeyKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,6 +74,13 @@ public final class RoutineAnalyzer {
       }
     }
     return analyzeBody(definition, body, keys, null);
+  }
+
+  /** See {@link Recomputations}. */
+  public boolean isRecomputation(RoutineDefinition definition, Table table) {
+    return Collections.disjoint(
+            new RoutineBody(definition.source()).listCalledNames(), definitionsByName.keySet())
+        && Recomputations.isRecomputation(catalog, table, definition);
   }
 
   private Routine getRoutine(String name) {

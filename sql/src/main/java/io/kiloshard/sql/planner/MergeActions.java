@@ -7,7 +7,10 @@ import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.rewrite.InsertDefaults;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,10 +38,32 @@ final class MergeActions {
   private final Table table;
   private final List<Action> actions;
 
-  /** {@code actions} are in the order of execution, in which the INSERT statements come last. */
+  /** {@code actions} are in the order of execution. */
   MergeActions(Table table, List<Action> actions) {
     this.table = table;
     this.actions = actions;
+  }
+
+  /**
+   * Returns the actions with the DELETE statements last, if only that order has no dependency.
+   * Their foreign key actions then follow all clauses, but no other clause can take their unique
+   * keys.
+   */
+  Optional<MergeActions> findOrderWithDeletesLast() {
+    var reordered =
+        new MergeActions(
+            table,
+            actions.stream()
+                .sorted(
+                    Comparator.comparing(
+                        action ->
+                            action.analysis.root().getStatement() instanceof Modification write
+                                && write.mayDelete()))
+                .toList());
+    return !listDependencies(listGroups()).isEmpty()
+            && listDependencies(reordered.listGroups()).isEmpty()
+        ? Optional.of(reordered)
+        : Optional.empty();
   }
 
   /** Returns the actions in order, divided into those that run as one statement. */
@@ -108,7 +133,10 @@ final class MergeActions {
         Stream.of(WriteReach.findRowPhase(catalog, earlier.analysis.root()), endPhase)
             .anyMatch(reach -> readsChange(later.analysis, reach));
     return isReadByValue
-            || endPhase.conflictsWith(WriteReach.findRowPhase(catalog, later.analysis.root()))
+            || (later.analysis.root().getStatement() instanceof Insert
+                    ? WriteReach.findEndPhaseBeforeInsert(catalog, earlier.analysis.root())
+                    : endPhase)
+                .conflictsWith(WriteReach.findRowPhase(catalog, later.analysis.root()))
         ? Optional.of(new Dependency(earlier, later, !isReadByValue))
         : Optional.empty();
   }

@@ -175,7 +175,9 @@ final class MergePlanner {
                 + " AS "
                 + sourceQualifier;
     planActions(source, matches, unmatched);
-    var ordered = new MergeActions(table, actions);
+    var declared = new MergeActions(table, actions);
+    Optional<MergeActions> deletesLast = declared.findOrderWithDeletesLast();
+    MergeActions ordered = deletesLast.orElse(declared);
     List<List<MergeActions.Action>> groups = ordered.listGroups();
     List<MergeActions.Dependency> dependencies = MergeActions.listDependencies(groups);
     if (!dependencies.isEmpty()) {
@@ -187,7 +189,7 @@ final class MergePlanner {
               createError(
                   "with several actions and a value, trigger or foreign key action that depends on their order"));
     }
-    return stages.buildPlan(
+    PlanNode writes =
         new MergeNode(
             groups.stream()
                 .map(
@@ -199,7 +201,21 @@ final class MergePlanner {
                                 createError(
                                     "with a clause that violates foreign key \"%s\" until a later clause"
                                         .formatted(name))))
-                .toList()));
+                .toList());
+    return stages.buildPlan(
+        deletesLast.isEmpty()
+            ? writes
+            : new TranslateErrorNode(MergePlanner::refuseDuplicateKey, writes));
+  }
+
+  /** PostgreSQL might have deleted the row that has the key first. */
+  private static SqlException refuseDuplicateKey(SqlException error) {
+    return error.hasSqlState(SqlState.UNIQUE_VIOLATION)
+        ? createError(
+            "with a DELETE that must run last and a duplicate key in constraint \""
+                + error.getFields().get('n')
+                + '"')
+        : error;
   }
 
   /** Returns a query that has a row if the two actions write rows that can affect each other. */

@@ -4,7 +4,7 @@ INSERT INTO comments SELECT p, n, nullif(n - 1, 0) FROM generate_series(1, 9) p,
 MERGE INTO comments c USING (VALUES (2, NULL), (3, 1)) s (id, parent_id) ON c.product_id = 1 AND c.id = s.id WHEN MATCHED AND s.parent_id IS NULL THEN DELETE WHEN MATCHED THEN UPDATE SET parent_id = s.parent_id
 MERGE INTO comments c USING (VALUES (2, NULL), (3, 1)) s (id, parent_id) ON c.product_id > 2 AND c.id = s.id WHEN MATCHED AND s.parent_id IS NULL THEN DELETE WHEN MATCHED THEN UPDATE SET parent_id = s.parent_id
 MERGE INTO comments c USING (VALUES (4, 1), (5, 4)) s (id, parent_id) ON c.product_id = 2 AND c.id = s.id WHEN MATCHED AND s.parent_id IS NULL THEN DELETE WHEN MATCHED THEN UPDATE SET parent_id = s.parent_id WHEN NOT MATCHED THEN INSERT VALUES (2, s.id, s.parent_id)
-REFUSED MERGE INTO comments c USING (VALUES (2), (6)) s (id) ON c.product_id = 2 AND c.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (2, s.id, 3)
+MERGE INTO comments c USING (VALUES (2), (6)) s (id) ON c.product_id = 2 AND c.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (2, s.id, 1)
 REFUSED MERGE INTO comments c USING (VALUES (4, 9), (9, NULL)) s (id, parent_id) ON c.product_id = 2 AND c.id = s.id WHEN MATCHED THEN UPDATE SET parent_id = s.parent_id WHEN NOT MATCHED THEN INSERT VALUES (2, s.id, s.parent_id)
 SELECT * FROM comments ORDER BY 1, 2
 CREATE TABLE pages (id int PRIMARY KEY, parent_id int REFERENCES pages ON DELETE CASCADE, number serial, created_at timestamptz DEFAULT now())
@@ -15,7 +15,7 @@ MERGE INTO pages p USING (VALUES (4), (20)) s (id) ON p.id = s.id WHEN MATCHED T
 SELECT id, parent_id, number FROM pages ORDER BY 1
 CREATE TABLE categories (id int PRIMARY KEY, parent_id int REFERENCES categories ON DELETE CASCADE) WITH (reference = true)
 INSERT INTO categories SELECT n, nullif(n - 1, 0) FROM generate_series(1, 4) n
-REFUSED MERGE INTO categories c USING (VALUES (2, NULL), (3, 1)) s (id, parent_id) ON c.id = s.id WHEN MATCHED AND s.parent_id IS NULL THEN DELETE WHEN MATCHED THEN UPDATE SET parent_id = s.parent_id
+MERGE INTO categories c USING (VALUES (2, NULL), (3, 1)) s (id, parent_id) ON c.id = s.id WHEN MATCHED AND s.parent_id IS NULL THEN DELETE WHEN MATCHED THEN UPDATE SET parent_id = s.parent_id
 MERGE INTO categories c USING (VALUES (3, 1)) s (id, parent_id) ON c.id = s.id WHEN MATCHED AND s.parent_id IS NULL THEN DELETE WHEN MATCHED THEN UPDATE SET parent_id = s.parent_id
 SELECT * FROM categories ORDER BY 1
 -- Two rows can share a deferrable key.
@@ -41,6 +41,19 @@ CREATE OR REPLACE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS $$ B
 MERGE INTO items i USING (VALUES (1), (2)) s (id) ON i.id = s.id WHEN MATCHED AND s.id = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = 100
 REFUSED MERGE INTO items i USING (VALUES (3), (5)) s (id) ON i.buyer_id = 1 AND i.id = s.id WHEN MATCHED THEN UPDATE SET amount = 0 WHEN NOT MATCHED THEN INSERT VALUES (1, s.id, 7)
 SELECT * FROM audit ORDER BY 1, 2
+-- A trigger that only recomputes a value gives the same result in any order.
+CREATE TABLE carts (buyer_id bigint PRIMARY KEY, total bigint) WITH (shard_key = 'buyer_id')
+CREATE TABLE cart_lines (buyer_id bigint REFERENCES carts ON DELETE CASCADE, id int, amount int, PRIMARY KEY (buyer_id, id)) WITH (shard_key = 'buyer_id')
+INSERT INTO carts VALUES (1, 0), (2, 0)
+CREATE FUNCTION update_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE script_merge_clauses.carts SET total = (SELECT sum(amount) FROM script_merge_clauses.cart_lines WHERE buyer_id = NEW.buyer_id) WHERE buyer_id = NEW.buyer_id; RETURN NULL; END $$
+CREATE TRIGGER update_total AFTER INSERT OR UPDATE ON cart_lines FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION update_total()
+INSERT INTO cart_lines VALUES (1, 1, 1)
+REFUSED MERGE INTO cart_lines l USING (VALUES (1), (2)) s (id) ON l.buyer_id = 1 AND l.id = s.id WHEN MATCHED THEN UPDATE SET amount = 5 WHEN NOT MATCHED THEN INSERT VALUES (1, s.id, 6)
+CREATE OR REPLACE TRIGGER update_total AFTER INSERT OR UPDATE ON cart_lines FOR EACH ROW EXECUTE FUNCTION update_total()
+MERGE INTO cart_lines l USING (VALUES (1), (2)) s (id) ON l.buyer_id = 1 AND l.id = s.id WHEN MATCHED THEN UPDATE SET amount = 5 WHEN NOT MATCHED THEN INSERT VALUES (1, s.id, 6)
+CREATE OR REPLACE FUNCTION update_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE script_merge_clauses.carts SET total = total + (SELECT sum(amount) FROM script_merge_clauses.cart_lines WHERE buyer_id = NEW.buyer_id) WHERE buyer_id = NEW.buyer_id; RETURN NULL; END $$
+REFUSED MERGE INTO cart_lines l USING (VALUES (1), (3)) s (id) ON l.buyer_id = 1 AND l.id = s.id WHEN MATCHED THEN UPDATE SET amount = 7 WHEN NOT MATCHED THEN INSERT VALUES (1, s.id, 6)
+SELECT * FROM carts ORDER BY 1
 -- A WITH query is evaluated once, and does not hide the target.
 WITH b AS (SELECT nextval('positions') AS total) MERGE INTO lines l USING generate_series(8, 14) s (id) ON l.buyer_id = s.id WHEN MATCHED THEN UPDATE SET product = (SELECT total FROM b) WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1, (SELECT total FROM b))
 WITH lines AS (SELECT 99 AS buyer_id UNION SELECT 9) MERGE INTO lines l USING lines s ON l.buyer_id = s.buyer_id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.buyer_id, 1)

@@ -33,4 +33,6 @@ MERGE INTO events e USING feed f ON e.buyer_id = f.buyer_id WHEN NOT MATCHED THE
 SELECT * FROM events ORDER BY 1
 REFUSED MERGE INTO events e USING feed f ON e.buyer_id = f.buyer_id WHEN MATCHED THEN DELETE
 REFUSED MERGE INTO orders o USING feed f ON o.buyer_id = f.buyer_id WHEN MATCHED THEN UPDATE SET status = f::text
-REFUSED MERGE INTO orders o USING feed f ON o.buyer_id = f.buyer_id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (f.buyer_id, (SELECT count(*) FROM orders))
+MERGE INTO orders o USING feed f ON o.buyer_id = f.buyer_id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (f.buyer_id, (SELECT count(*) FROM orders))
+SELECT * FROM orders ORDER BY 1, 2
+REFUSED MERGE INTO orders o USING feed f ON o.buyer_id = f.buyer_id WHEN MATCHED THEN UPDATE SET amount = 0 WHEN NOT MATCHED THEN INSERT VALUES (f.buyer_id, (SELECT count(*) FROM orders))
