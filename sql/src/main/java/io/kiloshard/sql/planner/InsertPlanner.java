@@ -34,7 +34,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -293,7 +292,8 @@ final class InsertPlanner {
    * ones.
    */
   private static boolean isReadableInPlace(Source source, Source target) {
-    return source.isColocatedWith(target) && !Objects.equals(source.getTable(), target.getTable());
+    return source.isColocatedWith(target)
+        && !requireNonNull(source.getTable()).mayShareRows(requireNonNull(target.getTable()));
   }
 
   private static boolean mayWriteHome(Expression expression) {

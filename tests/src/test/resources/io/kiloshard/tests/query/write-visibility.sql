@@ -43,3 +43,5 @@ CREATE TABLE buyers (buyer_id bigint PRIMARY KEY) WITH (reference = true)
 INSERT INTO buyers SELECT generate_series(1, 30)
 WITH capped AS (UPDATE invoices SET amount = 0 WHERE day > 25), paid AS (SELECT buyer_id, amount FROM invoices WHERE amount > 0) SELECT (SELECT count(*) FROM buyers b JOIN paid p ON p.buyer_id = b.buyer_id WHERE b.buyer_id = 20), (SELECT count(*) FROM paid)
 WITH raised AS (UPDATE invoices SET amount = 5 WHERE buyer_id IN (21, 22, 23) RETURNING buyer_id) SELECT i.amount FROM invoices i JOIN raised r ON r.buyer_id = i.buyer_id WHERE i.day > 0 ORDER BY 1
+-- A later chunk of an INSERT would see the earlier ones in a partition of its target.
+REFUSED INSERT INTO invoices SELECT 1, 60 RETURNING (SELECT count(*) FROM invoices_old o WHERE o.buyer_id = invoices.buyer_id)
