@@ -8,4 +8,6 @@ Found by a model tester. Case: `concurrency/aborted_transaction_reads_without_ow
 
 **Fix.** `Transaction` records the buckets of each completed write or lock by shard, and `Dispatcher` fails with `40001` before it sends one of them elsewhere.
 
+A write without buckets, such as a cascade from a reference table, is not recorded: the routing table can be out of date, which would fail valid transactions. Its COMMIT still fails.
+
 **Test.** `OpenTransactionMoveTest.transactionThatCutoverAbortsDoesNotReadOnWithoutItsWrite`. Its first version passed without the fix, because no other session had followed the redirect.

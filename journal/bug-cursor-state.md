@@ -13,6 +13,7 @@ Found by model testers. Cases: `clients/driver_cursor_sees_later_writes`, `pagin
 **Wrong guess.** Converting every text from the old settings to the new ones. A later statement brings the new settings to the cursor's backend, so its batches can have either, and only
 an ISO text means the same under both.
 
-**Limit.** A named portal that locks rows or calls a writing function still takes its snapshot at its first Execute. Starting it earlier would refuse sorted locking queries that work today.
+**Still open.** A named portal that locks rows or calls a writing function still takes its snapshot at its first Execute. Starting it earlier would refuse sorted locking queries that work today.
+`TransactionStateTest.lockingPortalHasTheSnapshotOfItsBind` shows it, and is expected to fail.
 
 **Tests.** `TransactionStateTest.namedPortalHasTheSnapshotOfItsBind`, and `cursor-effects.sql` in `WriteScriptTest`.

@@ -45,24 +45,37 @@ class TransactionStateTest {
 
   @Test
   void namedPortalHasTheSnapshotOfItsBind() {
+    assertThat(readPortalAfterUpdate("SELECT sum(price) FROM state_seats"))
+        .singleElement()
+        .asString()
+        .endsWith(">20");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-cursor-state.md")
+  void lockingPortalHasTheSnapshotOfItsBind() {
+    // PostgreSQL skips a row that a later command of the transaction has changed.
+    assertThat(readPortalAfterUpdate("SELECT price FROM state_seats WHERE id = 1 FOR UPDATE"))
+        .isEmpty();
+  }
+
+  /** Binds {@code query}, changes all prices, and returns the query's rows and errors. */
+  private List<String> readPortalAfterUpdate(String query) {
     try (var client = new WireClient(cluster.getUrls().getFirst())) {
       client.sendBytes(
           MessageScript.encodeScript(
               """
               BEGIN
-              Parse total SELECT sum(price) FROM state_seats
-              Bind cursor total
+              Parse query %s
+              Bind cursor query
               DescribePortal cursor
               Sync
               UPDATE state_seats SET price = 2
               Execute cursor
               Sync
-              Terminate"""));
-      assertThat(client.readTranscript())
-          .filteredOn(line -> line.matches("[DE] .*"))
-          .singleElement()
-          .asString()
-          .endsWith(">20");
+              Terminate"""
+                  .formatted(query)));
+      return client.readTranscript().stream().filter(line -> line.matches("[DE] .*")).toList();
     }
   }
 
