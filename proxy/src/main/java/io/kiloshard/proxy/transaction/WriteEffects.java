@@ -27,15 +27,17 @@ public final class WriteEffects {
       return false;
     }
     WriteScope scope = statement.writeScope();
-    if (scope == null
-        || effects.writtenTables() == null
-        || !effects.hasFlag(Effects.Flag.PLANNED)) {
+    if (scope == null || !effects.hasFlag(Effects.Flag.PLANNED)) {
       return true;
     }
+    // A query's scope has no table, even if the tables that it locks are unknown.
+    if (scope.tables().isEmpty()) {
+      return false;
+    }
     return scope.tables().size() > 1
-        || scope.tables().size() == 1
-            && !(reply instanceof ShardReply.Completed completed
-                && EMPTY_WRITE_TAGS.contains(completed.commandTag()));
+        || effects.writtenTables() == null
+        || !(reply instanceof ShardReply.Completed completed
+            && EMPTY_WRITE_TAGS.contains(completed.commandTag()));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.kiloshard.tests.isolation;
 
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -138,6 +139,29 @@ class WriteStepIsolationTest {
           assertThat(queryLong(connection, sql)).isOne();
           executeSql(connection, "COMMIT");
         });
+  }
+
+  @Test
+  void rejectedLockOfPartitionedTableRunsAgain() throws Exception {
+    try (Connection connection = bank.openConnection(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE wallets (id int, kind int, balance int) PARTITION BY LIST (kind) WITH (shard_key = 'id')",
+          "CREATE TABLE other_wallets PARTITION OF wallets DEFAULT",
+          "INSERT INTO wallets VALUES (%d, 0, 0), (%d, 0, 0)"
+              .formatted(bank.getKey(0), bank.getKey(1)));
+    }
+    bank.runBeside(
+        connection ->
+            executeSql(
+                connection,
+                "BEGIN",
+                Bank.formatUpdate("wallets", bank.getKey(0), -1),
+                Bank.formatUpdate("wallets", bank.getKey(1), 1),
+                "COMMIT"),
+        2 * STATEMENT_COUNT,
+        connection ->
+            assertThat(queryRows(connection, "SELECT id FROM wallets FOR KEY SHARE")).hasSize(2));
   }
 
   @Test
