@@ -110,9 +110,11 @@ record UniqueInsert(
       ClaimingWrite write,
       Operator whole,
       Parameters parameters,
-      List<Map<Integer, Claim>> claimsByKey) {
+      List<Map<Integer, Claim>> claimsByKey,
+      boolean canSpeculate) {
     arbiters.forEach(write::trackArbiter);
-    return new Execution(this, context, write, whole, parameters, claimsByKey).insertSegments();
+    return new Execution(this, context, write, whole, parameters, claimsByKey)
+        .insertSegments(canSpeculate);
   }
 
   /** The rows from {@code start} to before {@code end}. */
@@ -133,6 +135,7 @@ record UniqueInsert(
     /** By constraint name, the error for a key that is known to be taken. */
     private final Map<String, SqlException> violations = new HashMap<>();
 
+    private final ExistingKeys existingKeys;
     private long affectedCount;
 
     Execution(
@@ -148,10 +151,21 @@ record UniqueInsert(
       this.whole = whole;
       this.parameters = parameters;
       this.claimsByKey = claimsByKey;
+      existingKeys = new ExistingKeys(context.getGateway());
     }
 
-    CompletableFuture<String> insertSegments() {
-      return Futures.runSequentially(splitAtDuplicates(), this::insertSegment)
+    CompletableFuture<String> insertSegments(boolean canSpeculate) {
+      boolean skipsLocks = canSpeculate && !plan.arbiters.isEmpty() && !updatesOnConflict();
+      var allRows = new RowRange(0, plan.text.getRowCount());
+      return Futures.runSequentially(
+              skipsLocks ? plan.arbiters : List.of(),
+              arbiter -> existingKeys.findHolders(arbiter, listClaims(arbiter, allRows)))
+          .thenCompose(
+              _ -> {
+                holdersByRow.putAll(existingKeys.getHoldersByRow());
+                return existingKeys.runInsert(
+                    write, () -> Futures.runSequentially(splitAtDuplicates(), this::insertSegment));
+              })
           .thenApply(_ -> "INSERT 0 " + affectedCount);
     }
 
@@ -199,6 +213,7 @@ record UniqueInsert(
 
     private CompletableFuture<?> reserveKeys(ClaimStore store, RowRange segment) {
       Map<Integer, Claim> claims = listClaims(store, segment);
+      claims.keySet().removeAll(existingKeys.getHoldersByRow().keySet());
       boolean isArbiter = plan.arbiters.contains(store);
       var distinct = new LinkedHashMap<UUID, Claim>();
       for (Claim claim : claims.values()) {
@@ -214,7 +229,10 @@ record UniqueInsert(
         }
       }
       return store
-          .reserveKeys(context.getGateway(), List.copyOf(distinct.values()))
+          .reserveKeys(
+              context.getGateway(),
+              List.copyOf(distinct.values()),
+              /* locksInOrder= */ isArbiter && distinct.size() > 1)
           .thenAccept(
               holders -> {
                 distinct.forEach(
