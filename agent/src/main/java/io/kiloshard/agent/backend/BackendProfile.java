@@ -34,12 +34,12 @@ public record BackendProfile(
   }
 
   /**
-   * Parses each statement, which loads the backend's catalog caches and evaluates nothing. Errors
+   * Parses each statement, oldest first, which loads the backend's catalog caches and evaluates nothing. Errors
    * are ignored, because a client's statement will report them.
    */
   CompletableFuture<?> warmBackend(Backend backend) {
     CompletableFuture<?> steps = backend.applySettings(new SessionSettings(user, settings));
-    for (ShardStatement statement : statements) {
+    for (ShardStatement statement : statements.reversed()) {
       var preparation = new Command(statement);
       preparation.describeOnly = true;
       steps = steps.thenCompose(_ -> backend.runExchange(List.of(preparation)));

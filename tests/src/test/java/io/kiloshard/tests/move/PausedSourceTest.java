@@ -39,7 +39,7 @@ class PausedSourceTest {
           CompletableFuture.runAsync(
               () -> cluster.runCommand("bucket", "move", "0", "--to", "shard-1"));
       if (suspendsChecks) {
-        waitForBackend(target, "%suspend_checks%", "Lock");
+        waitForBackend(target, "%suspend_constraints%", "Lock");
         Sql.executeSql(target, "BEGIN", "LOCK items");
         Sql.executeSql(catalogLocker, "ROLLBACK");
       }
