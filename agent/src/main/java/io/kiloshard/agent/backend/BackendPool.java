@@ -283,13 +283,16 @@ public final class BackendPool {
 
   /**
    * Opens a backend with the last of {@code profiles}, unless the pool already has as many with
-   * that role, those settings and its newest statement as they have. The result tells whether it did.
+   * that role, those settings and its newest statement as they have. The result tells whether it
+   * did.
    */
   public CompletableFuture<Boolean> warmBackend(List<BackendProfile> profiles) {
     BackendProfile profile = profiles.getLast();
     Predicate<BackendProfile> isAlike =
-        other -> other.user().equals(profile.user()) && other.settings().equals(profile.settings())
- && other.statements().contains(profile.statements().getFirst());
+        other ->
+            other.user().equals(profile.user())
+                && other.settings().equals(profile.settings())
+                && other.statements().contains(profile.statements().getFirst());
     if (closed
         || openBackends.size() + connectingCount >= maxOpenCount / 2
         || openBackends.stream().map(Backend::createProfile).filter(isAlike).count()

@@ -34,8 +34,8 @@ public record BackendProfile(
   }
 
   /**
-   * Parses each statement, oldest first, which loads the backend's catalog caches and evaluates nothing. Errors
-   * are ignored, because a client's statement will report them.
+   * Parses each statement, oldest first, which loads the backend's catalog caches and evaluates
+   * nothing. Errors are ignored, because a client's statement will report them.
    */
   CompletableFuture<?> warmBackend(Backend backend) {
     CompletableFuture<?> steps = backend.applySettings(new SessionSettings(user, settings));
