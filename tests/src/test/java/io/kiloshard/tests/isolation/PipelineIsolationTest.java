@@ -164,13 +164,13 @@ class PipelineIsolationTest {
     try (Connection connection = bank.openConnection(0)) {
       executeSql(
           connection,
-          "CREATE TABLE counters (id int PRIMARY KEY, total int CHECK (total >= 0)) WITH (reference = true)",
-          "INSERT INTO counters VALUES (0, 0), (1, 0), (2, 0)");
+          "CREATE TABLE shared_totals (id int PRIMARY KEY, total int CHECK (total >= 0)) WITH (reference = true)",
+          "INSERT INTO shared_totals VALUES (0, 0), (1, 0), (2, 0)");
       Set<String> returnedRows = ConcurrentHashMap.newKeySet();
       runClients(
           (client, batchIndex) -> {
             String sql =
-                "UPDATE counters SET total = total + %d WHERE id = %d RETURNING id || ':' || total";
+                "UPDATE shared_totals SET total = total + %d WHERE id = %d RETURNING id || ':' || total";
             if (batchIndex % 10 == 0) {
               assertSqlState("23514", client, sql.formatted(-1_000_000, batchIndex % 3));
             }
@@ -182,7 +182,7 @@ class PipelineIsolationTest {
         assertThat(
                 queryLong(
                     connection,
-                    "SELECT sum(total) FROM counters, accounts WHERE accounts.id = ?",
+                    "SELECT sum(total) FROM shared_totals, accounts WHERE accounts.id = ?",
                     key))
             .isEqualTo(CLIENT_COUNT * BATCH_COUNT);
       }

@@ -58,14 +58,14 @@ class WriteStepIsolationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "d AS (DELETE FROM debits RETURNING 1), c AS (DELETE FROM credits RETURNING 1)",
-        "d AS (UPDATE debits SET is_booked = true WHERE id = KEY RETURNING 1), c AS (SELECT 1 FROM credits)",
-        "c AS MATERIALIZED (SELECT id FROM credits), d AS (UPDATE debits SET is_booked = true WHERE id = KEY RETURNING 1)",
-        "d AS (SELECT id FROM debits FOR UPDATE), c AS (SELECT id FROM credits FOR UPDATE)"
+        "d AS (DELETE FROM posted_debits RETURNING 1), c AS (DELETE FROM posted_credits RETURNING 1)",
+        "d AS (UPDATE posted_debits SET is_booked = true WHERE id = KEY RETURNING 1), c AS (SELECT 1 FROM posted_credits)",
+        "c AS MATERIALIZED (SELECT id FROM posted_credits), d AS (UPDATE posted_debits SET is_booked = true WHERE id = KEY RETURNING 1)",
+        "d AS (SELECT id FROM posted_debits FOR UPDATE), c AS (SELECT id FROM posted_credits FOR UPDATE)"
       })
   void writeStepsSeeBothInsertsOfTransaction(String entries) throws Exception {
     try (Connection connection = bank.openConnection(0)) {
-      for (String table : List.of("debits", "credits")) {
+      for (String table : List.of("posted_debits", "posted_credits")) {
         executeSql(
             connection,
             "CREATE TABLE " + table + " (id int, is_booked bool) WITH (shard_key = 'id')");
@@ -79,8 +79,8 @@ class WriteStepIsolationTest {
             executeSql(
                 connection,
                 "BEGIN",
-                "INSERT INTO debits VALUES (%d)".formatted(bank.getKey(0)),
-                "INSERT INTO credits VALUES (%d)".formatted(bank.getKey(1)),
+                "INSERT INTO posted_debits VALUES (%d)".formatted(bank.getKey(0)),
+                "INSERT INTO posted_credits VALUES (%d)".formatted(bank.getKey(1)),
                 "COMMIT"),
         STATEMENT_COUNT,
         connection -> assertThat(queryLong(connection, sql)).isZero());
