@@ -102,3 +102,112 @@ time. The [manual](../README.md#manual) describes today's.
 | [release-scale](release-scale.md) | The first release's figures on one host and on many |
 | [packets-per-operation](packets-per-operation.md) | Wake-ups cost more than sparse connections, so there is no relay |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |
+
+## Bugs
+
+One entry for each bug of 593509b0 or of a later fix. The README lists those that are [open](../README.md#known-issues).
+
+- [A transaction that a cutover had aborted read on without its writes](bug-aborted-transaction-reads-on.md)
+- [`accept-data-loss` left wrong owners, or could never finish](bug-accept-data-loss-incomplete.md)
+- [An acknowledged transaction stayed locked on a healthy shard](bug-acknowledged-transaction-stays-locked.md)
+- [A session-level advisory lock had two holders, or was lost needlessly](bug-advisory-lock-two-holders.md)
+- [A client could change the claim tables](bug-application-user-truncates-claims.md)
+- [An attached shard kept its old time zone](bug-attached-shard-keeps-old-time-zone.md)
+- [A cancelled escrow UPDATE kept its locks](bug-cancelled-escrow-update.md)
+- [A cancelled move kept its replication slot](bug-cancelled-move-keeps-slot.md)
+- [A moved row stayed on its source after it changed partitions](bug-cleaner-misses-row-that-changes-partition.md)
+- [A cold start under load rejects statements (K21, K22, K23, K33)](bug-cold-start-rejects-statements.md)
+- [Combined reads mixed the rows of their executions](bug-combined-read-mixes-rows.md)
+- [Commands reused or lost the nodes of a local cluster](bug-commands-reuse-or-lose-nodes.md)
+- [Moves and joins evaluated a table's expressions again](bug-copies-evaluate-expressions-again.md)
+- [COPY stored NULL for a default, and wrong intervals](bug-copy-changes-values.md)
+- [COPY beside a large statement left its connection hanging](bug-copy-hangs-beside-large-statement.md)
+- [A locking cursor did not wait for escrow reservations](bug-cursor-locks-reserved-row.md)
+- [Cursors had the wrong snapshot, savepoint or settings](bug-cursor-state.md)
+- [Deadlocks that one PostgreSQL does not have (K25)](bug-deadlocks-without-cycle.md)
+- [Deferred checks ran when other parts were already prepared](bug-deferred-check-inside-commit.md)
+- [Tables that a foreign key joins could not be sharded](bug-django-recipe-fails-with-added-foreign-key.md)
+- [ON CONFLICT DO NOTHING locks an existing global key](bug-do-nothing-locks-existing-key.md)
+- [A domain's sequence default made all later DDL fail](bug-domain-default-stops-ddl.md)
+- [A restored dump granted more, and replaced sequences by global IDs](bug-dump-restores-other-privileges-and-ids.md)
+- [An election compared WAL positions of different terms](bug-election-ignores-history.md)
+- [An escrow change was applied after the transaction's own DDL](bug-escrow-after-own-ddl.md)
+- [Fences delayed statements on other rows](bug-fence-too-wide.md)
+- [A function ran in the bucket of the wrong argument](bug-function-key-argument.md)
+- [After a move, a running query's function found no rows](bug-function-reads-deleted-rows.md)
+- [A global index lost rows, or its feed stopped](bug-global-index-loses-rows.md)
+- [Calls and operators that the analysis did not see](bug-hidden-calls-and-operators.md)
+- [One ID server's IDs decreased across a replacement](bug-id-order-after-replacement.md)
+- [Identity values decreased within one INSERT](bug-identity-values-decrease.md)
+- [`import abort` dropped the cluster's own columns](bug-import-abort-drops-existing-columns.md)
+- [A cutover deadlocked with TRUNCATE on the source](bug-import-cutover-deadlocks-with-truncate.md)
+- [A cutover missed a late schema change](bug-import-cutover-misses-late-schema-change.md)
+- [An import made restricted tables readable (K19)](bug-import-drops-privileges.md)
+- [A failed cutover left the source read-only](bug-import-failed-cutover-blocks-source.md)
+- [An import lost non-ASCII keys of a LATIN1 source](bug-import-latin1-source.md)
+- [A sequence started again at 1 after an import](bug-import-shared-sequence-restarts.md)
+- [`skip` omitted tables of other schemas](bug-import-skip-omits-other-schema.md)
+- [`import start` was refused after `import abort`](bug-import-start-fails-after-abort.md)
+- [A repeated `import start` copied rows twice](bug-import-start-repeated-copies-rows-twice.md)
+- [Changes to a wide table stopped an import for good](bug-import-stuck-after-wide-changes.md)
+- [A failed CREATE INDEX CONCURRENTLY left a hidden index](bug-index-build-beside-join.md)
+- [After an agent's restart, a write to a partition was invisible through its parent](bug-inherited-partition-write.md)
+- [An INSERT or COPY showed its parts](bug-insert-in-parts.md)
+- [An interrupted `shard add-standby` stopped the primary, or could not be repeated](bug-interrupted-add-standby.md)
+- [A join delayed reference writes by 5 s](bug-join-delays-reference-writes.md)
+- [A joining shard got another schema, or none](bug-join-replays-another-schema.md)
+- [A statement sees a later commit and misses an earlier one (K3)](bug-later-commit-seen-alone.md)
+- [The later of two INSERTs of a global key can win (K13)](bug-later-insert-wins.md)
+- [Statements that PostgreSQL rejects succeeded](bug-lenient-statements.md)
+- [LIMIT … FOR UPDATE skipped a row whose key changed](bug-limited-lock-skips-row.md)
+- [Another local account could take an agent's socket (K18)](bug-local-socket-of-another-user.md)
+- [`locale set` left a global index stale, and changed xml values](bug-locale-set-changes-answers.md)
+- [`locale set` ran users' functions as the superuser (K17)](bug-locale-set-runs-functions-as-superuser.md)
+- [A REPEATABLE READ lookup missed the transaction's own row](bug-lookup-misses-own-row.md)
+- [A lost standby stops its shard while no controller runs](bug-lost-standby-without-controller.md)
+- [A move's checksums had two gaps (K16)](bug-move-checksum-gaps.md)
+- [Users' functions ran as the superuser](bug-move-runs-function-as-superuser.md)
+- [Values changed on their way between shards](bug-moved-values.md)
+- [An old disk served because its witnesses were late or behind](bug-old-disk-serves.md)
+- [An outer join lost its unmatched rows](bug-outer-join-loses-rows.md)
+- [Overload outlasted a slow shard (K20)](bug-overload-outlasts-slow-shard.md)
+- [A query with several statements reported 25P02 for a valid one](bug-pipeline-reports-wrong-error.md)
+- [A primary had a promotable standby and no read lease](bug-primary-without-lease.md)
+- [A reference write registered too few buckets](bug-reference-write-registers-one-bucket.md)
+- [`shard remove` left DDL, transactions or backups stuck](bug-removal-overlaps-joins-and-transactions.md)
+- [REPEATABLE READ could never reuse a global key in a savepoint](bug-repeatable-read-key-reuse-never-commits.md)
+- [A rolling restart failed statements on a busy host (T5)](bug-restart-fails-statements.md)
+- [`restart` ended ZooKeeper's quorum](bug-restart-loses-metadata-quorum.md)
+- [A point from before `locale set` did not start](bug-restore-before-locale-set.md)
+- [Hosts could restore different points](bug-restore-hosts-take-different-points.md)
+- [A restore took a stale point after a clock correction](bug-restore-takes-stale-point.md)
+- [Wide rows and held cursors crashed the proxy](bug-results-exhaust-proxy-memory.md)
+- [Rewriting a statement changed its outcome](bug-rewritten-statement-differs.md)
+- [Savepoints and locks differed from PostgreSQL's](bug-savepoint-locks.md)
+- [A moving bucket's second copy causes errors](bug-second-copy-causes-errors.md)
+- [A sequence repeated a value after a crash](bug-sequence-value-repeats.md)
+- [A SERIALIZABLE transaction takes its snapshot late (open)](bug-serializable-snapshot-is-late.md)
+- [Stored values depended on the wrong settings](bug-settings-change-stored-values.md)
+- [A shared backend kept another client's state](bug-shared-backend-state.md)
+- [A silent shard held statements forever, or failed reads that did not need it](bug-silent-shard-waits.md)
+- [MERGE and writes inside WITH showed their steps](bug-split-writes.md)
+- [Clients decoded the wrong types after bucket 0 had moved](bug-stale-type-oids-after-home-move.md)
+- [Any server with a standby's name acknowledged commits for it](bug-standby-name-acknowledges.md)
+- [A statement was repeated, or reported as not applied, after it had had an effect](bug-statement-repeated-after-effect.md)
+- [The supervisor lost track of nodes, or never restarted one](bug-supervisor-loses-nodes.md)
+- [A switchover failed REPEATABLE READ transactions](bug-switchover-fails-repeatable-read.md)
+- [Two switchovers without a write marked a healthy shard as stale](bug-switchover-refuses-healthy-shard.md)
+- [SET CONSTRAINTS took the snapshot, and READ ONLY could fail the commit](bug-transaction-modes.md)
+- [A move brought back truncated rows](bug-truncate-twice-resurrects-rows.md)
+- [Two restores issued equal IDs (K4)](bug-two-restores-issue-same-ids.md)
+- [SET UNLOGGED was accepted for a sequence](bug-unlogged-sequence-repeats-values.md)
+- [Unsafe configurations started](bug-unsafe-configuration.md)
+- [Four fixes had no test (K24)](bug-untested-fixes.md)
+- [An untyped key was hashed as text](bug-untyped-key-argument.md)
+- [An upsert proposed another row's shard key](bug-upsert-proposes-other-shard-key.md)
+- [Waiting statements blocked moves](bug-waiting-statements-block-moves.md)
+- [A move's warm-up executed writes](bug-warm-up-executes-writes.md)
+- [Tests that were weakened or did not run (T1 to T4)](bug-weakened-tests.md)
+- [A waiting write changes rows that were committed after it began (K6)](bug-write-changes-later-rows.md)
+- [A write shared a commit although it ran triggers or deferred checks](bug-write-shares-commit-through-cascade.md)
+- [A statement that wrote or locked saw half a transaction](bug-write-step-sees-half-transaction.md)
