@@ -1,6 +1,6 @@
 # A failed CREATE INDEX CONCURRENTLY left a hidden index
 
-**Found by** a model tester, on 593509b0. Cases: `growth/index_build_beside_join`, `review-ops/timed_out_unique_build_rejects_writes`.
+**Found by** a model tester, on 593509b0. Cases: `growth/index_build_beside_join`, `timed_out_unique_build_rejects_writes`.
 
 **Symptom.** Beside a join the statement got `42P01`. Then, and after a timeout or cancellation, a hidden unique index rejected writes.
 

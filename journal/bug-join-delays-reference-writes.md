@@ -1,6 +1,6 @@
 # A join delayed reference writes by 5 s
 
-**Found by** a model tester, on 593509b0. Cases: `growth/join_delays_reference_writes`, `review-ops/join_starves_behind_reference_writes`.
+**Found by** a model tester, on 593509b0. Cases: `growth/join_delays_reference_writes`, `join_starves_behind_reference_writes`.
 
 **Symptom.** Beside one open reference write, the others waited for 5 s again and again.
 

@@ -18,5 +18,5 @@ replay is tried again with IF EXISTS, and with the defaults of added columns set
 **Attempts and costs.** Comparing whole printed expressions was rejected, because PostgreSQL prints some differently after the dump and restore of `locale set`.
 Only their string constants are compared. The first version also compared the indexes of TOAST tables, whose names contain OIDs, and refused a valid join.
 A model tester then showed that comparing the names of unique indexes refused one after LIKE had copied an invalid index
-(`review-ops/join_after_like_of_invalid_index`), so only their definitions count. An
+(`join_after_like_of_invalid_index`), so only their definitions count. An
 old entry still lacks its defaults, so the operator must restore them for the join.

@@ -14,6 +14,6 @@ second gap is open.** Its known triggers, TRUNCATE and generated columns, are fi
 **Test.** `UserExpressionMoveTest.comparesATableThatForeignKeyActionsKeepChanging`; `detectsDamageThatFollowsTheChecksums` is expected to fail.
 
 **Attempts and costs.** The first version locked the source before the target. A model tester showed that this deadlocks with writers, which lock the first member first
-(`review-history/reference_cascades_block_move`). A second version locked that member twice, and so queued behind its own waiters.
+(`reference_cascades_block_move`). A second version locked that member twice, and so queued behind its own waiters.
 `movesInBothDirectionsBesideConcurrentForeignKeyActions` runs this workload, but also passed with the second version; only the case told them apart. The lock delays reference writes by under 2 s. An attempt fails if 30 tries find no pause between their transactions. Comparing only the
 changed rows in the hold was rejected: it scans a table without a key, and misses damage to other rows.

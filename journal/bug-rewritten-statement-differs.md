@@ -12,4 +12,4 @@ Found by a model tester: `batching/parameter_differs_from_original_text`, `batch
 
 - **Tests.** `SharedCommitTest.rewrittenWritesMatchPostgres`, `CombinedReadsTest`.
 - **Cost.** Those statements are planned for each distinct text. The first fix counted every user-defined type, which a model tester measured as 3 to 4 times
-  slower for enums (`review-sql/slower_than_release`). The catalog now marks columns of enums and extension types; an older catalog gets the marks with its next schema change.
+  slower for enums (`slower_than_release`). The catalog now marks columns of enums and extension types; an older catalog gets the marks with its next schema change.

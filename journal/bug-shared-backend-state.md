@@ -18,7 +18,7 @@ function declared IMMUTABLE may read one. Replacing the backends after every DDL
 but a schema for each tenant would then need a new backend for most statements.
 
 The first fix counted every word of a DECLARE section and every statement. A model tester showed that one uncalled function then cost a new backend for each transaction with
-SET LOCAL search_path (`review-sql/slower_than_release`), and that such a transaction still got another client's type (`review-sql/function_keeps_other_clients_type_after_set_local`).
+SET LOCAL search_path (`slower_than_release`), and that such a transaction still got another client's type (`function_keeps_other_clients_type_after_set_local`).
 `PathDependentRoutines` now takes only unqualified type names, and only statements that can reach those functions. A transaction cannot change its backend, so the second case gets `40001`
 and the backend is closed. That case expects the right value at the first attempt, which no command can give: PostgreSQL recompiles a function only when its catalog row changes.
 

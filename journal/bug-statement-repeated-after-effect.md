@@ -18,7 +18,7 @@ write of a function in its subquery or argument.
 **Wrong guess.** Counting every completed write looked safest, but `nextval` before a duplicate key, and a skipped INSERT before its general plan, would turn `23505` into `08007`.
 `WriteEffects` therefore excludes locks, sequences and writes of no rows without triggers. Claims that precede their row, and resumable DDL, never cause `08007`.
 
-**Regression.** A locking query on a partitioned table counted as a change, because its locked tables are unknown, and got `08007` beside transfers (`review-history/partitioned_lock_gets_unknown_outcome`).
+**Regression.** A locking query on a partitioned table counted as a change, because its locked tables are unknown, and got `08007` beside transfers (`partitioned_lock_gets_unknown_outcome`).
 Its write scope now decides. Test: `WriteStepIsolationTest.rejectedLockOfPartitionedTableRunsAgain`.
 
 **Cost.** An autocommit write that returns a binary anonymous record, or whose subquery writes or locks, does not share a commit.

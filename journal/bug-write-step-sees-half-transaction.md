@@ -10,11 +10,11 @@ Found by a model tester. Cases: `concurrency/read_after_write_step_sees_half_tra
 savepoint in a transaction block, and a validated autocommit write runs in a transaction.
 
 **Regression.** At first, a repeated attempt held all commits across a write between two reads. With a busy row the write waited for a held commit, so the statement took over 20 s and stalled other
-clients for 5 to 9 s (`review-sql/read_write_read_statement_starves`). Now `CutExport` copies the held cut into exported snapshots for the reads, and the write ends the hold. Only a second write, or a read of
+clients for 5 to 9 s (`read_write_read_statement_starves`). Now `CutExport` copies the held cut into exported snapshots for the reads, and the write ends the hold. Only a second write, or a read of
 the transaction's own rows, needs the hold across a write. It is then given up when that write is slow.
 
 **Wrong guess.** The first fix exempted every step that scans only its own target, because PostgreSQL shows such rows in their newest version. It never shows rows that were inserted after
-the snapshot, though, and a second model tester got unequal counts from two DELETEs (`review-sql/write_steps_see_half_of_inserts`). Those steps are now validated too, with two exceptions:
+the snapshot, though, and a second model tester got unequal counts from two DELETEs (`write_steps_see_half_of_inserts`). Those steps are now validated too, with two exceptions:
 
 - A first step that finds its one row by a unique key. The row stays locked, so the statement can as well begin then. Without this, two transfers in one statement each would reject each other,
   and the next attempt's cut would hold the commit for whose row lock it waits.
