@@ -126,6 +126,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Cursors had the wrong snapshot, savepoint or settings](bug-cursor-state.md)
 - [Deadlocks that one PostgreSQL does not have (K25)](bug-deadlocks-without-cycle.md)
 - [Deferred checks ran when other parts were already prepared](bug-deferred-check-inside-commit.md)
+- [A deferred trigger's writes fail a cross-shard COMMIT](bug-deferred-trigger-fails-commit.md)
 - [Tables that a foreign key joins could not be sharded](bug-django-recipe-fails-with-added-foreign-key.md)
 - [ON CONFLICT DO NOTHING locks an existing global key](bug-do-nothing-locks-existing-key.md)
 - [A domain's sequence default made all later DDL fail](bug-domain-default-stops-ddl.md)

@@ -19,3 +19,5 @@ the calls by their text, because an agent of the previous release cannot decode 
 - **Limit.** A paused or unreachable proxy cannot tell its client, as one PostgreSQL cannot. It runs no further statement of that session.
 - **Open.** The number of locks is still limited by backends (`LostAdvisoryLockTest.moreLocksThanBackendsCanBeHeld`). Holding all on one backend would need a lock table in the
   agent, and a deadlock detector that finds a holder by key instead of by process. That was not attempted.
+- **Open.** A later model tester paused the home shard's primary and its agent together (`advisory_lock_has_two_holders_in_failover`). In 3 of 4 failovers a rival had the lock
+  for about 0.5 s before the idle holder was disconnected: its check waits for the RPC heartbeat timeout, which outlasts the failover and the 1 s. It has no deterministic test yet.

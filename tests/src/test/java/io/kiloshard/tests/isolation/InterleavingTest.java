@@ -361,6 +361,25 @@ class InterleavingTest {
     assertBothSucceed(Bank.formatUpdate("savings", firstKey, 1), waiter);
   }
 
+  @Test
+  @ExpectedToFail("journal/bug-deferred-trigger-fails-commit.md")
+  void deferredTriggerMayInsertAChildBeforeItsParent() throws SQLException {
+    executeSql(
+        holder,
+        "CREATE TABLE parents (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        "CREATE TABLE children (id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED) WITH (shard_key = 'id')",
+        """
+        CREATE FUNCTION insert_rows() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO children (id) VALUES (NEW.id); INSERT INTO parents (id) VALUES (NEW.id); RETURN NULL; END'""",
+        "CREATE CONSTRAINT TRIGGER insert_rows AFTER UPDATE ON savings DEFERRABLE INITIALLY DEFERRED"
+            + " FOR EACH ROW EXECUTE FUNCTION insert_rows()",
+        "BEGIN",
+        Bank.formatUpdate("accounts", firstKey, 1),
+        Bank.formatUpdate("savings", secondKey, 1));
+
+    assertThat(tryExecuteSql(holder, "COMMIT")).isEqualTo("success");
+  }
+
   private void assertBothSucceed(String holderSql, Future<String> waiter) throws Exception {
     String outcome = tryExecuteSql(holder, holderSql);
     tryExecuteSql(holder, "COMMIT");
