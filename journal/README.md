@@ -133,6 +133,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A restored dump granted more, and replaced sequences by global IDs](bug-dump-restores-other-privileges-and-ids.md)
 - [An election compared WAL positions of different terms](bug-election-ignores-history.md)
 - [An escrow change was applied after the transaction's own DDL](bug-escrow-after-own-ddl.md)
+- [A write on several shards of an escrow table stalls commits](bug-escrow-scatter-stalls-commits.md)
 - [Fences delayed statements on other rows](bug-fence-too-wide.md)
 - [A function ran in the bucket of the wrong argument](bug-function-key-argument.md)
 - [After a move, a running query's function found no rows](bug-function-reads-deleted-rows.md)
