@@ -12,3 +12,7 @@
 `PlacementByLoadTest` then failed once on a busy host, in its check that the new shard's backends are warm. Two causes were read in the code, and neither was confirmed.
 The warm-up prepared the newest statement first, and the test sees only the last one. It also counted any backend with the same role and settings as warm, such as one
 that the join had used. Both are changed.
+
+A model reviewer who wrote none of the fixes read every change to an existing test. `FailoverSimulationTest` had gained a directed scenario that could satisfy its random search;
+the search is separate again, over 6,000 seeds for its rarest defect. The case of a cluster with only one shard is back in `DataLossRepairTest`. Two small cases are still lost:
+an old disk whose DDL log is ahead of the others', and an attached shard whose name is not `shard-N`.

@@ -13,15 +13,18 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FailoverSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("failover.seeds", 1200);
 
+  /** About one schedule in 2,000 shows an unreported final replay. */
+  private static final int RARE_DEFECT_SEED_COUNT = 5 * SEED_COUNT;
+
   @Test
   void losesNoWriteServesNoStaleReadAndRecovers() {
     long termCount = 0;
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
+    for (int seed = 0; seed < RARE_DEFECT_SEED_COUNT; seed++) {
       var simulation = new FailoverSimulation(seed, Defect.NONE);
       assertThat(simulation.findViolations()).as("seed %d", seed).isEmpty();
       termCount += simulation.stored.value().term();
     }
-    assertThat(termCount).isGreaterThan(5L * SEED_COUNT);
+    assertThat(termCount).isGreaterThan(5L * RARE_DEFECT_SEED_COUNT);
   }
 
   @Test
@@ -62,6 +65,8 @@ class FailoverSimulationTest {
       assertThat(new FailoverSimulation(seed, Defect.NONE).findViolationsWithPausedReplay())
           .isEmpty();
     }
+    assertThat(IntStream.range(0, 10).boxed().flatMap(seed -> new FailoverSimulation(seed, Defect.FINAL_REPLAY_NOT_REPORTED).findViolationsWithPausedReplay().stream()))
+        .anyMatch(violation -> violation.startsWith("stale read"));
   }
 
   @Test
@@ -81,15 +86,11 @@ class FailoverSimulationTest {
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void detectsViolationWhenRuleIsBroken(Defect defect) {
+    int seedCount = defect == Defect.FINAL_REPLAY_NOT_REPORTED ? RARE_DEFECT_SEED_COUNT : SEED_COUNT;
     var violations =
-        IntStream.range(0, SEED_COUNT)
+        IntStream.range(0, seedCount)
             .boxed()
-            .flatMap(
-                seed ->
-                    Stream.concat(
-                        new FailoverSimulation(seed, defect)
-                            .findViolationsWithPausedReplay().stream(),
-                        new FailoverSimulation(seed, defect).findViolations().stream()));
+            .flatMap(seed -> new FailoverSimulation(seed, defect).findViolations().stream());
     String expected =
         defect == Defect.PROMOTION_NOT_FENCED || defect == Defect.FINAL_REPLAY_NOT_REPORTED
             ? "stale read"

@@ -166,6 +166,22 @@ class DataLossRepairTest {
   }
 
   @Test
+  void onlyShardRevertsToTheSchemaOfItsDisk() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(1).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      Sql.executeSql(connection, "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)", "INSERT INTO rates VALUES (1)");
+      OldDisks.restoreDiskAfter(
+          cluster, "shard-0", () -> Sql.executeSql(connection, "ALTER TABLE rates ADD rate int"));
+
+      cluster.runCommand("node", "accept-data-loss", "shard-0");
+
+      Sql.executeSql(connection, "INSERT INTO rates VALUES (2)");
+      assertThat(Sql.queryRows(connection, "SELECT * FROM rates ORDER BY id"))
+          .containsExactly(List.of("1"), List.of("2"));
+    }
+  }
+
+  @Test
   void onlyRemainingShardRevertsToTheSchemaOfItsDisk() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(1).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
