@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -65,7 +64,13 @@ class FailoverSimulationTest {
       assertThat(new FailoverSimulation(seed, Defect.NONE).findViolationsWithPausedReplay())
           .isEmpty();
     }
-    assertThat(IntStream.range(0, 10).boxed().flatMap(seed -> new FailoverSimulation(seed, Defect.FINAL_REPLAY_NOT_REPORTED).findViolationsWithPausedReplay().stream()))
+    assertThat(
+            IntStream.range(0, 10)
+                .boxed()
+                .flatMap(
+                    seed ->
+                        new FailoverSimulation(seed, Defect.FINAL_REPLAY_NOT_REPORTED)
+                            .findViolationsWithPausedReplay().stream()))
         .anyMatch(violation -> violation.startsWith("stale read"));
   }
 
@@ -86,7 +91,8 @@ class FailoverSimulationTest {
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void detectsViolationWhenRuleIsBroken(Defect defect) {
-    int seedCount = defect == Defect.FINAL_REPLAY_NOT_REPORTED ? RARE_DEFECT_SEED_COUNT : SEED_COUNT;
+    int seedCount =
+        defect == Defect.FINAL_REPLAY_NOT_REPORTED ? RARE_DEFECT_SEED_COUNT : SEED_COUNT;
     var violations =
         IntStream.range(0, seedCount)
             .boxed()

@@ -169,7 +169,10 @@ class DataLossRepairTest {
   void onlyShardRevertsToTheSchemaOfItsDisk() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(1).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
-      Sql.executeSql(connection, "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)", "INSERT INTO rates VALUES (1)");
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)",
+          "INSERT INTO rates VALUES (1)");
       OldDisks.restoreDiskAfter(
           cluster, "shard-0", () -> Sql.executeSql(connection, "ALTER TABLE rates ADD rate int"));
 

@@ -15,14 +15,26 @@ import org.assertj.core.api.SoftAssertions;
 public final class StatementScripts {
   private static final String REFUSED = "REFUSED ";
 
+  private static TestCluster cluster;
+
   private StatementScripts() {}
+
+  /**
+   * A function is checked against the equally named tables of all schemas, so scripts do not share
+   * the cluster in which other tests leave theirs.
+   */
+  private static synchronized TestCluster getCluster() {
+    if (cluster == null) {
+      cluster = TestCluster.builder().start();
+    }
+    return cluster;
+  }
 
   /** Runs the resource {@code name}.sql in the package of {@code testClass}. */
   public static void assertSameOutcomes(Class<?> testClass, String name)
       throws SQLException, IOException {
     var softly = new SoftAssertions();
-    try (var schema =
-            new MirroredSchema(TestCluster.getShared(), "script_" + name.replace('-', '_'));
+    try (var schema = new MirroredSchema(getCluster(), "script_" + name.replace('-', '_'));
         var input = requireNonNull(testClass.getResourceAsStream(name + ".sql"))) {
       for (String line : new String(input.readAllBytes(), UTF_8).lines().toList()) {
         if (line.startsWith(REFUSED)) {

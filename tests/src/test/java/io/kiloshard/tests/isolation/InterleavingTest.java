@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,12 @@ class InterleavingTest {
   private Connection holder;
   private Connection rival;
   private Connection other;
+
+  /** LOCK TABLE begins on the home shard, and other classes move its bucket. */
+  @BeforeAll
+  static void moveHomeBucketToFirstShard() {
+    TestCluster.getShared().runCommand("bucket", "move", "0", "--to", "shard-0");
+  }
 
   @BeforeEach
   void createTables() throws SQLException {
@@ -83,6 +90,14 @@ class InterleavingTest {
   @Test
   @ExpectedToFail("journal/bug-later-commit-seen-alone.md")
   void readSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+    // A recent cross-shard commit or move makes the read run again, which hides the difference.
+    for (int round = 0; round < 5; round++) {
+      Thread.sleep(1000);
+      checkReadBesideTwoCommits();
+    }
+  }
+
+  private void checkReadBesideTwoCommits() throws Exception {
     String query =
         "SELECT sum(balance * CASE id WHEN %d THEN 1 ELSE -1 END) FROM accounts"
             .formatted(firstKey);

@@ -19,11 +19,11 @@ import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TimeBounds;
-import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
 
 /**
  * Drives the agents directly, with the controllers stopped, so no routing update is ever published.
@@ -121,40 +120,43 @@ class MoveUnderLoadTest {
     int sourceShardId = findOwner();
     try (Connection blocker = cluster.openConnection(0);
         Connection loader = cluster.openConnection(1)) {
-      // The deferred check waits for the blocker, so one shard cannot finish its part of the
-      // commit.
-      Sql.executeSql(
-          blocker,
-          "CREATE TABLE loaded (id int UNIQUE INITIALLY DEFERRED) WITH (shard_key = 'id')",
-          "BEGIN",
-          "INSERT INTO loaded VALUES (1)");
+      Sql.executeSql(blocker, "CREATE TABLE loaded (id int) WITH (shard_key = 'id')");
       String rows = IntStream.range(0, 100).mapToObj(id -> id + "\n").collect(Collectors.joining());
-      var copy =
-          new FutureTask<>(
-              () ->
-                  loader
-                      .unwrap(PGConnection.class)
-                      .getCopyAPI()
-                      .copyIn("COPY loaded FROM STDIN", new StringReader(rows)));
-      Thread.startVirtualThread(copy);
-      Polling.waitUntil("a part of the COPY is prepared", () -> countPreparedTransactions() > 0);
-
-      cluster.pauseNode("proxy-1");
+      Sql.executeSql(loader, "BEGIN");
+      Sql.copyText(loader, "COPY loaded FROM STDIN", rows);
+      var commit = new FutureTask<>(() -> Sql.tryExecuteSql(loader, "COMMIT"));
       try {
-        long startNanos = System.nanoTime();
-        Sql.executeSql(blocker, "COMMIT");
-        Polling.waitUntil("no part is prepared", () -> countPreparedTransactions() == 0);
+        // One shard cannot finish its part of the commit until the proxy is paused.
+        int lastShardId = SHARD_COUNT - 1;
+        cluster.pauseNode(getNode(lastShardId).name());
+        long startNanos;
+        try {
+          Thread.startVirtualThread(commit);
+          Polling.waitUntil(
+              "a part of the COPY is prepared", () -> countPreparedTransactions(lastShardId) > 0);
+          cluster.pauseNode("proxy-1");
+          startNanos = System.nanoTime();
+        } finally {
+          cluster.resumeNode(getNode(lastShardId).name());
+        }
+        Polling.waitUntil("no part is prepared", () -> countPreparedTransactions(SHARD_COUNT) == 0);
         TimeBounds.checkBound(
             "orphaned COPY", System.nanoTime() - startNanos, Duration.ofSeconds(5));
         moveBucket((sourceShardId + 1) % SHARD_COUNT);
       } finally {
         cluster.resumeNode("proxy-1");
       }
-      assertThatThrownBy(copy::get).hasCauseInstanceOf(SQLException.class);
-      assertThat(Sql.queryLong(blocker, "SELECT count(*) FROM loaded")).isOne();
+      String outcome = commit.get();
+      long rowCount = Sql.queryLong(blocker, "SELECT count(*) FROM loaded");
+      assertThat(rowCount)
+          .as("the rows after %s", outcome)
+          .isIn(
+              outcome.equals("success")
+                  ? List.of(100L)
+                  : outcome.startsWith("08") ? List.of(0L, 100L) : List.of(0L));
       Polling.waitUntil(
           "the proxy has reconnected",
-          () -> Sql.queryLong(loader, "SELECT count(*) FROM loaded") == 1);
+          () -> Sql.queryLong(loader, "SELECT count(*) FROM loaded") == rowCount);
       Sql.executeSql(blocker, "DROP TABLE loaded");
     }
   }
@@ -179,9 +181,9 @@ class MoveUnderLoadTest {
     TimeBounds.checkBound("slowest write", load.getMaxWriteNanos(), Duration.ofSeconds(2));
   }
 
-  private static long countPreparedTransactions() throws SQLException {
+  private static long countPreparedTransactions(int shardCount) throws SQLException {
     long count = 0;
-    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+    for (int shardId = 0; shardId < shardCount; shardId++) {
       try (Connection shard = cluster.openShardConnection(getNode(shardId).name())) {
         count += Sql.queryLong(shard, "SELECT count(*) FROM pg_prepared_xacts");
       }
