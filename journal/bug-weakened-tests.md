@@ -17,5 +17,5 @@ A model reviewer who wrote none of the fixes read every change to an existing te
 the search is separate again, over 6,000 seeds for its rarest defect. The case of a cluster with only one shard is back in `DataLossRepairTest`. Two small cases are still lost:
 an old disk whose DDL log is ahead of the others', and an attached shard whose name is not `shard-N`.
 
-`MoveUnderLoadTest` held a COPY's commit in a deferred check, which now runs before any part prepares. It pauses one shard instead, with the same bound.
+`MoveUnderLoadTest` held a COPY's commit in a deferred check, which now runs before any part prepares. It pauses one shard instead, with the same bound. The reviewer saw that this no longer forced a rollback, so a second case also ends that shard's backend.
 Running the classes of the shared cluster in one process, in both orders, showed that scripts failed after `ExplainTest`, and `InterleavingTest` after a move of bucket 0.

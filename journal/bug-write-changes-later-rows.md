@@ -13,7 +13,7 @@ Pipelines keep the old rule, because their later statements must see what an ear
 
 **Cost.** A validated write that runs over 6 ms causes a query of its backend's state, and more at growing intervals until it has a transaction ID or waits.
 
-**What remains.** The statement still takes a new snapshot if a conflicting transaction commits before the probe has seen its wait, or so shortly before the statement that the 3% tolerance for clock rates covers the gap; if it queues in the agent behind another
+**What remains.** The statement still takes a new snapshot if a conflicting transaction commits before the probe has seen its wait, or so shortly before the statement that the 10% tolerance for clock rates covers the gap; if it queues in the agent behind another
 waiter or a reservation; or in the case of a changeable key above. The result is that of a statement that arrived later. `InterleavingTest.queuedDeleteKeepsALaterRow` is expected to fail.
 
 **Test.** `InterleavingTest.waitingDeleteSeesNoLaterSnapshot`. `LocateRowsTest.updatesAllMatchingRowsOfTransactionThatCommitsBeforeItsWrite` asserted the bug, with a row lock.

@@ -115,8 +115,9 @@ class MoveUnderLoadTest {
   }
 
   /** The long orphan age of a COPY must end with its proxy's heartbeats. */
-  @Test
-  void resolvesThePreparedCopyOfAPausedProxyAndMoves() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolvesThePreparedCopyOfAPausedProxyAndMoves(boolean losesLastPart) throws Exception {
     int sourceShardId = findOwner();
     try (Connection blocker = cluster.openConnection(0);
         Connection loader = cluster.openConnection(1)) {
@@ -128,6 +129,13 @@ class MoveUnderLoadTest {
       try {
         // One shard cannot finish its part of the commit until the proxy is paused.
         int lastShardId = SHARD_COUNT - 1;
+        long backendPid;
+        try (Connection shard = cluster.openShardConnection(getNode(lastShardId).name())) {
+          backendPid =
+              Sql.queryLong(
+                  shard,
+                  "SELECT pid FROM pg_locks WHERE relation = 'loaded'::regclass AND mode = 'RowExclusiveLock'");
+        }
         cluster.pauseNode(getNode(lastShardId).name());
         long startNanos;
         try {
@@ -135,6 +143,9 @@ class MoveUnderLoadTest {
           Polling.waitUntil(
               "a part of the COPY is prepared", () -> countPreparedTransactions(lastShardId) > 0);
           cluster.pauseNode("proxy-1");
+          if (losesLastPart) {
+            ProcessHandle.of(backendPid).orElseThrow().destroy();
+          }
           startNanos = System.nanoTime();
         } finally {
           cluster.resumeNode(getNode(lastShardId).name());
@@ -148,6 +159,9 @@ class MoveUnderLoadTest {
       }
       String outcome = commit.get();
       long rowCount = Sql.queryLong(blocker, "SELECT count(*) FROM loaded");
+      if (losesLastPart) {
+        assertThat(rowCount).isZero();
+      }
       assertThat(rowCount)
           .as("the rows after %s", outcome)
           .isIn(
