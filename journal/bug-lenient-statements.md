@@ -9,17 +9,15 @@ The proxy implements these commands itself, and lacked PostgreSQL's checks.
 | EXECUTE | Follows the rules of assignment casts, also for arrays and domains |
 | RESET | Fails for a parameter that the user cannot change |
 | DROP INDEX CONCURRENTLY | Refuses a partitioned index |
-| COPY FREEZE | Fails unless the transaction has written something, as a TRUNCATE or CREATE TABLE has |
-| A view's whole row | Has the view's type as a plain item of the outermost select list |
+| COPY FREEZE | One shard decides, with a COPY FREEZE of no rows. That failed with `25000` until COPY used the unnamed portal |
+| RETURNING beside skipped rows | Each row of VALUES stores its number with `set_config`, and RETURNING reads it. Returning the shard key would not tell two rows of one key apart |
+| A view's whole row | Each reference is cast to the view's type, after the expansion has made the view's columns known |
 | A skipped subquery | An expression over its totals is evaluated inside the outer query, and the select list of EXISTS not at all |
 
-**Tests.** `rejected-statements.sql`, `moved-values.sql`, `ViewsAndWritableWithTest.wholeRowHasTheTypeOfItsView`.
+**Tests.** `rejected-statements.sql`, `copy-freeze.sql`, `returning-order.sql`, `view-rows.sql`, `moved-values.sql`, `ViewsAndWritableWithTest.wholeRowHasTheTypeOfItsView`.
 
 ## Still open
 
-`OpenDifferencesTest` shows each. None loses or changes stored data.
+`OpenDifferencesTest` shows it. It changes no stored data.
 
 - A skipped subquery that fails on its own rows still raises the error. Its step runs first, and an error aborts the shard's transaction, so deferring it would need a savepoint around every such step.
-- In a transaction block, RETURNING is in the order of the shards if ON CONFLICT skips a row. A shard's reply does not tell which input row each output row is for.
-- COPY FREEZE into an older table succeeds after any other write of the transaction.
-- A view's whole row in another position has the type `record`.

@@ -19,9 +19,9 @@ but a schema for each tenant would then need a new backend for most statements.
 
 The first fix counted every word of a DECLARE section and every statement. A model tester showed that one uncalled function then cost a new backend for each transaction with
 SET LOCAL search_path (`slower_than_release`), and that such a transaction still got another client's type (`function_keeps_other_clients_type_after_set_local`).
-`PathDependentRoutines` now takes only unqualified type names, and only statements that can reach those functions. A transaction cannot change its backend, so the second case gets `40001`
-and the backend is closed. That case expects the right value at the first attempt, which no command can give: PostgreSQL recompiles a function only when its catalog row changes.
+`PathDependentRoutines` now takes only unqualified type names, and only statements that can reach those functions. A transaction cannot change its backend, and PostgreSQL recompiles a function only when
+its catalog row changes, so the second case first got `40001`. Now a transaction takes only a backend on which no other session may have run such a function, and prefers its session's own.
 
 - **Test.** `SharedBackendTest`.
-- **Cost.** When more sets of settings are active than backends exist, each change of settings plans the statements again. Not measured.
+- **Cost.** When more sets of settings are active than backends exist, each change of settings plans the statements again. When more sessions call those functions in transactions than backends exist, each needs a new backend. Not measured.
 - **Limit.** A transaction that has a backend before the DDL keeps its compiled functions, like a PostgreSQL session that has called them.

@@ -24,6 +24,9 @@ The refusal is now decided when the statement runs, for each shard key.
 A model tester then found that it still refused an upsert under a trigger that totals the rows, and a cascading DELETE beside other clauses.
 `Recomputations` now recognizes the first, and the DELETE runs last where that removes the dependency.
 
+The same tester found a reference write inside WITH refused because a later function read the table. The home shard now runs such a query whole, and returns the changed rows after the query's own.
+Elsewhere, a STABLE function of literals and parameters is called before the first write. A VOLATILE one sees the rows written so far, which no order of stages reproduces.
+
 **Cost.** An INSERT into a sharded table needs IDs and routing from the proxy, so it cannot join the other clauses. If it depends on them for one shard key, the MERGE gets `0A000`.
 
-**Tests.** `merge-clauses.sql`, `write-visibility.sql`.
+**Tests.** `merge-clauses.sql`, `write-visibility.sql`, `functions-after-writes.sql`.

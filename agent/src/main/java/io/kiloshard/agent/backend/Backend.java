@@ -179,12 +179,13 @@ public final class Backend {
   }
 
   /** Records that a statement under {@code target} may compile a function for its search path. */
-  public void recordSearchPath(SessionSettings target) {
-    planSettings.recordSearchPath(target);
+  public void recordSearchPath(SessionSettings target, long sessionId) {
+    planSettings.recordSearchPath(target, sessionId);
   }
 
-  public boolean hasRecordedSearchPath() {
-    return planSettings.hasRecordedSearchPath();
+  /** Tests whether a session other than {@code sessionId} may have compiled such a function. */
+  public boolean hasRecordedOtherSession(long sessionId) {
+    return planSettings.hasRecordedOtherSession(sessionId);
   }
 
   public boolean hasUsedOtherSearchPath(SessionSettings target) {

@@ -30,6 +30,9 @@ public final class BackendPool {
   public static final SessionSettings SUPERUSER_SETTINGS =
       new SessionSettings(ClusterConfig.SUPERUSER_NAME, Map.of());
 
+  /** Stands for the sessions of a lease whose search path cannot change. */
+  public static final long NO_SESSION = -1;
+
   /** Left for moves, recovery and operators. */
   private static final int CONTROL_CONNECTION_PERCENT = 20;
 
@@ -92,8 +95,10 @@ public final class BackendPool {
     }
   }
 
+  /** {@code sessionId} is {@link #NO_SESSION} unless the lease is for a transaction block. */
   private record Waiter(
       SessionSettings settings,
+      long sessionId,
       boolean needsUnused,
       CompletableFuture<Backend> lease,
       long startNanos) {}
@@ -179,15 +184,24 @@ public final class BackendPool {
 
   /** Leases a backend that has {@code settings}. Failing the future withdraws the request. */
   public CompletableFuture<Backend> acquireBackend(Purpose purpose, SessionSettings settings) {
-    return addWaiter(purpose, settings, /* needsUnused= */ false);
+    return acquireForSession(purpose, settings, NO_SESSION);
+  }
+
+  /**
+   * Leases a backend for a transaction of session {@code sessionId}, which can change its search
+   * path later. No other session has compiled a function there whose types depend on that path.
+   */
+  public CompletableFuture<Backend> acquireForSession(
+      Purpose purpose, SessionSettings settings, long sessionId) {
+    return addWaiter(purpose, settings, sessionId, /* needsUnused= */ false);
   }
 
   /**
    * Leases a backend for a transaction that begins with DDL. The backend has compiled no function
    * with a declared type that the DDL could change.
    */
-  public CompletableFuture<Backend> acquireForDdl(Purpose purpose, SessionSettings settings) {
-    return addWaiter(purpose, settings, routineTypes.hasDeclarations);
+  public CompletableFuture<Backend> acquireForDdl(Purpose purpose, SessionSettings settings, long sessionId) {
+ return addWaiter(purpose, settings, sessionId, routineTypes.hasDeclarations);
   }
 
   /**
@@ -216,10 +230,10 @@ public final class BackendPool {
   }
 
   private CompletableFuture<Backend> addWaiter(
-      Purpose purpose, SessionSettings settings, boolean needsUnused) {
+      Purpose purpose, SessionSettings settings, long sessionId, boolean needsUnused) {
     var lease = new CompletableFuture<Backend>();
     quotas[purpose.ordinal()].waiters.add(
-        new Waiter(settings, needsUnused, lease, System.nanoTime()));
+        new Waiter(settings, sessionId, needsUnused, lease, System.nanoTime()));
     serveWaiters();
     return lease;
   }
@@ -394,7 +408,7 @@ public final class BackendPool {
         int index = findIdleIndex(waiter, quota.equals(quotas[Purpose.REPORT.ordinal()]));
         if (index < 0) {
           if (connectingCount < quota.waiters.size()
-              && (waiter.needsUnused() || !defersGrowth(quota))) {
+              && (waiter.needsUnused() || hasPathDependentRoutines() && !idleBackends.isEmpty() || !defersGrowth(quota))) {
             openBackend(waiter.settings().getUser());
           }
           break;
@@ -421,14 +435,39 @@ public final class BackendPool {
     return quota.sharedCount.equals(quotas[Purpose.EXCLUSIVE.ordinal()].sharedCount);
   }
 
+  private boolean hasPathDependentRoutines() {
+    return !routineTypes.pathDependentRoutines.names().isEmpty();
+  }
+
   /**
-   * Skips backends that define a custom parameter which the session must see as undefined, or whose
-   * compiled functions may have other types than the session's. Only a report gets a backend with
+   * Skips backends whose compiled functions may have other types than the session's. Prefers those
+   * that fewer other leases could take.
+   */
+  private int findIdleIndex(Waiter waiter, boolean isReport) {
+    if (!hasPathDependentRoutines()) {
+      return findMatchingIndex(waiter, isReport, _ -> true);
+    }
+    boolean isTransaction = waiter.sessionId() != NO_SESSION;
+    Predicate<Backend> isUsable =
+        backend ->
+            !backend.hasUsedOtherSearchPath(waiter.settings())
+                && !(isTransaction && backend.hasRecordedOtherSession(waiter.sessionId()));
+    Predicate<Backend> isPreferred =
+        backend ->
+            isTransaction
+                ? backend.planSettings.hasRecordedSearchPath()
+                : backend.planSettings.hasSeveralSessions();
+    int index = findMatchingIndex(waiter, isReport, isUsable.and(isPreferred));
+    return index >= 0 ? index : findMatchingIndex(waiter, isReport, isUsable);
+  }
+
+  /**
+   * Skips backends that define a custom parameter which the session must see as undefined. Only a report gets a backend with
    * idle priority, and takes no other if it can. Prefers the most recent backend with equal
    * settings, then the user's least recent one with the most custom parameters.
    */
-  private int findIdleIndex(Waiter waiter, boolean isReport) {
-    SessionSettings settings = waiter.settings();
+  private int findMatchingIndex(Waiter waiter, boolean isReport, Predicate<Backend> filter) {
+ SessionSettings settings = waiter.settings();
     int sameUserIndex = -1;
     int maxNameCount = 0;
     for (int index = idleBackends.size() - 1; index >= 0; index--) {
@@ -438,8 +477,7 @@ public final class BackendPool {
       if (backend.getProcess().hasIdlePriority() != isReport
           || (!names.isEmpty() && !settings.getValues().keySet().containsAll(names))
           || (waiter.needsUnused() && backend.hasBeenLeased)
-          || (!routineTypes.pathDependentRoutines.names().isEmpty()
-              && backend.hasUsedOtherSearchPath(settings))) {
+          || !filter.test(backend)) {
         continue;
       }
       if (candidate.equals(settings)) {
@@ -450,7 +488,7 @@ public final class BackendPool {
         maxNameCount = names.size();
       }
     }
-    return sameUserIndex < 0 && isReport ? findIdleIndex(waiter, false) : sameUserIndex;
+    return sameUserIndex < 0 && isReport ? findMatchingIndex(waiter, false, filter) : sameUserIndex;
   }
 
   private void grantLease(Quota quota, Waiter waiter, Backend backend) {
@@ -459,7 +497,7 @@ public final class BackendPool {
     }
     if (!servesTransactions(quota) && routineTypes.pathDependentRoutines.hasOtherCallers()) {
       // The statements of a batch can call them too.
-      backend.recordSearchPath(waiter.settings());
+      backend.recordSearchPath(waiter.settings(), NO_SESSION);
     }
     boolean hasEqualSettings = backend.getSettings().equals(waiter.settings());
     if (hasEqualSettings && backend.planSettings.isValidFor(waiter.settings())) {

@@ -34,6 +34,11 @@ final class PlanSettings {
   private @Nullable SessionSettings firstSettings;
   private boolean hasSeveralSearchPaths;
 
+  /** The session that has recorded {@code firstSettings}. */
+  private long firstSessionId;
+
+  private boolean hasSeveralSessions;
+
   PlanSettings(SessionSettings initial) {
     settings = initial;
   }
@@ -60,7 +65,17 @@ final class PlanSettings {
     return firstSettings != null;
   }
 
-  void recordSearchPath(SessionSettings target) {
+  boolean hasSeveralSessions() {
+    return hasSeveralSessions;
+  }
+
+  boolean hasRecordedOtherSession(long sessionId) {
+    return hasSeveralSessions || firstSettings != null && firstSessionId != sessionId;
+  }
+
+  void recordSearchPath(SessionSettings target, long sessionId) {
+    hasSeveralSessions = hasRecordedOtherSession(sessionId);
+    firstSessionId = sessionId;
     hasSeveralSearchPaths = hasUsedOtherSearchPath(target);
     firstSettings = Objects.requireNonNullElse(firstSettings, target);
   }

@@ -1,9 +1,11 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Backend;
+import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
@@ -175,10 +177,14 @@ final class PinnedBackend {
   }
 
   private CompletableFuture<Lease> acquireLease(PendingRequest request, SessionSettings settings) {
+    long sessionId =
+        request instanceof PendingStatement statement && statement.request.transaction() != null
+            ? QueryIds.getSessionId(statement.queryId)
+            : BackendPool.NO_SESSION;
     CompletableFuture<Backend> acquired =
         request instanceof PendingStatement statement && statement.getAccess() == Access.DDL
-            ? shard.pool().acquireForDdl(purpose, settings)
-            : shard.pool().acquireBackend(purpose, settings);
+            ? shard.pool().acquireForDdl(purpose, settings, sessionId)
+            : shard.pool().acquireForSession(purpose, settings, sessionId);
     acquiring = true;
     request.abortHandler = () -> acquired.completeExceptionally(request.abortError);
     return acquired
@@ -189,7 +195,7 @@ final class PinnedBackend {
             })
         .thenApply(
             backend -> {
-              hasInheritedSearchPath = backend.hasRecordedSearchPath();
+              hasInheritedSearchPath = backend.hasRecordedOtherSession(sessionId);
               lease =
                   new Lease(
                       backend,
@@ -385,7 +391,8 @@ final class PinnedBackend {
     }
     commands.add(command);
     boolean autocommit = statement.request.transaction() == null;
-    if (!autocommit && !statement.describeOnly) {
+    // COPY FREEZE fails while another portal exists, and Bind replaces the unnamed one.
+    if (!autocommit && !statement.describeOnly && !statement.isCopy()) {
       int portalId = current.portals().allocatePortalId();
       int rowLimit = statement.request.call().rowLimit();
       boolean bindsFirst =
@@ -444,7 +451,7 @@ final class PinnedBackend {
         return false;
       }
     }
-    backend.recordSearchPath(settings);
+    backend.recordSearchPath(settings, QueryIds.getSessionId(statement.queryId));
     return true;
   }
 

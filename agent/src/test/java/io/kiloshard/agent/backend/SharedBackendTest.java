@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import io.kiloshard.core.shard.QueryIds;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,17 +142,31 @@ class SharedBackendTest extends AgentFixture {
     assertThat(awaitText(proxy.sendStatement(null, Access.WRITE, "SELECT routines.get_share()")))
         .isEqualTo("0.33");
 
-    String outcome = "40001";
-    for (int attempt = 0; attempt < 10 && outcome.equals("40001"); attempt++) {
+    proxy.queryId = QueryIds.createQueryId(QueryIds.createSessionId(), 1);
+    Participation transaction = TestProxy.createTransaction();
+    proxy.runWrite(transaction, "SELECT");
+    setParameter("search_path", "fine");
+    String outcome = runQuery(transaction, "SELECT routines.get_share()");
+    proxy.runStep(transaction, Step.ROLLBACK);
+
+    assertThat(outcome).isEqualTo("0.3333");
+  }
+
+  @Test
+  void sessionsKeepTheBackendsOnWhichTheyHaveCompiledFunctions() {
+    setParameter("search_path", "coarse");
+    createFunction(
+        "get_pid() RETURNS int", "DECLARE v amount := 0; BEGIN RETURN pg_backend_pid(); END");
+    long[] sessionIds = LongStream.generate(QueryIds::createSessionId).limit(3).toArray();
+    var pids = new HashSet<String>();
+    for (int index = 0; index < 30; index++) {
+      proxy.queryId = QueryIds.createQueryId(sessionIds[index % sessionIds.length], index);
       Participation transaction = TestProxy.createTransaction();
-      setParameter("search_path", "coarse");
-      proxy.runWrite(transaction, "SELECT");
-      setParameter("search_path", "fine");
-      outcome = runQuery(transaction, "SELECT routines.get_share()");
+      pids.add(runQuery(transaction, "SELECT routines.get_pid()"));
       proxy.runStep(transaction, Step.ROLLBACK);
     }
 
-    assertThat(outcome).isEqualTo("0.3333");
+    assertThat(pids).hasSizeLessThan(2 * sessionIds.length);
   }
 
   @ParameterizedTest

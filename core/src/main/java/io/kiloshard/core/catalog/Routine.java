@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * identified by name alone, because only a shard resolves a call.
  *
  * @param isVolatile whether two calls with the same arguments can differ, or a call writes
+ * @param isDeclaredStable whether it is STABLE or IMMUTABLE, and so reads its caller's snapshot
  * @param acceptsRow whether {@code row.name} can be a call
  * @param key the argument that gives the bucket, for {@link Scope#BUCKET}
  * @param refusalReason why it could leave its bucket, for {@link Scope#REFUSED}
@@ -19,6 +20,7 @@ public record Routine(
     boolean readsTables,
     boolean writesTables,
     boolean isVolatile,
+    boolean isDeclaredStable,
     boolean returnsSet,
     boolean isAggregate,
     boolean acceptsRow,
@@ -41,7 +43,7 @@ public record Routine(
 
   public static Routine createRefused(String name, boolean acceptsRow, String reason) {
     return new Routine(
-        name, Scope.REFUSED, true, true, true, false, false, acceptsRow, null, reason, null);
+        name, Scope.REFUSED, true, true, true, false, false, false, acceptsRow, null, reason, null);
   }
 
   /** Creates the 0A000 error for a use of this function that its scope does not allow. */

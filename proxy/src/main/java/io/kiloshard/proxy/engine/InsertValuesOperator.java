@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine;
 
+import java.util.Objects;
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.WriteRules;
@@ -265,14 +267,9 @@ final class InsertValuesOperator implements Operator {
       ShardGateway gateway, InsertArguments arguments, int[] buckets) {
     var rows = new RowsByBucket(buckets);
     Function<BucketSet, ShardCall> callFactory =
-        share -> {
-          RenumberedSql text =
-              plan.renderInsert(
-                  Arrays.stream(rows.findRows(share)).mapToObj(plan.rows()::get).toList());
-          return invalidation.createCall(
-              invalidation.createStatement(Access.WRITE, text, arguments.types()),
-              text.selectParameters(arguments.parameters()));
-        };
+        share ->
+            createShareCall(
+                arguments, Arrays.stream(rows.findRows(share)).mapToObj(plan.rows()::get).toList());
     // Clients sort the rows of an upsert to prevent deadlocks. A subquery needs one snapshot,
     // though.
     boolean locksInOrder =
@@ -280,33 +277,73 @@ final class InsertValuesOperator implements Operator {
     return (locksInOrder
             ? gateway.scatterInOrder(rows.getBuckets(), callFactory)
             : gateway.scatterCall(rows.getBuckets(), callFactory))
-        .thenCompose(
-            replies ->
-                engine
-                    .collectRows(
-                        Results.concatenate(replies.stream().map(ShardResult::result).toList()))
-                    // ON CONFLICT may skip rows, and then nothing tells which input row an output
-                    // row is for.
-                    .thenApply(
-                        result ->
-                            result.rows().rowCount() == buckets.length
-                                ? restoreValuesOrder(result, replies, rows)
-                                : result));
+        .thenCompose(replies -> collectInValuesOrder(replies, rows));
+  }
+
+  private ShardCall createShareCall(InsertArguments arguments, List<ValuesPlan.Row> rows) {
+    Invalidation shareInvalidation = invalidation;
+    Parameters parameters = arguments.parameters();
+    RenumberedSql text;
+    if (plan.hasNumberedRows()) {
+      int columnCount = node.returnedColumnCount();
+      shareInvalidation = invalidation.addVisibleColumn();
+      parameters = parameters.withBinaryColumns(columnCount, columnCount + 1);
+      text = plan.renderNumberedInsert(rows);
+    } else {
+      text = plan.renderInsert(rows);
+    }
+    return shareInvalidation.createCall(
+        shareInvalidation.createStatement(Access.WRITE, text, arguments.types()),
+        text.selectParameters(parameters));
   }
 
   /** ORMs match the rows of RETURNING to their objects by position. */
-  private static Result restoreValuesOrder(
-      Result result, List<ShardResult> replies, RowsByBucket rows) {
-    RowBatch remaining = result.rows();
-    var orderedRows = new RowBatch[remaining.rowCount()];
-    for (ShardResult reply : replies) {
-      for (int rowIndex : rows.findRows(reply.buckets())) {
-        orderedRows[rowIndex] = remaining.sliceRows(0, 1);
-        remaining = remaining.sliceRows(1, remaining.rowCount());
-      }
+  private CompletableFuture<Result> collectInValuesOrder(
+      List<ShardResult> replies, RowsByBucket rows) {
+    var orderedRows = new RowBatch[plan.rows().size()];
+    List<Result> shares =
+        replies.stream()
+            .map(reply -> recordRows(reply.result(), rows.findRows(reply.buckets()), 0, orderedRows))
+            .toList();
+    return engine
+        .collectRows(Results.concatenate(shares))
+        .thenApply(
+            result -> {
+              var output = new RowBatchBuilder(result.rows().length());
+              Arrays.stream(orderedRows)
+                  .filter(Objects::nonNull)
+                  .forEach(
+                      row -> output.appendRow(row.data(), row.offset(), node.returnedColumnCount()));
+              return new Result(output.build(), result.commandTag(), null);
+            });
+  }
+
+  /**
+   * Returns {@code batch}, whose rows and further batches are also stored in {@code orderedRows}.
+   *
+   * @param rowIndexes the index in VALUES of each row that the batch's shard has received
+   * @param earlierCount the number of rows in that shard's earlier batches
+   */
+  private Result recordRows(
+      Result batch, int[] rowIndexes, int earlierCount, RowBatch[] orderedRows) {
+    RowBatch remaining = batch.rows();
+    int endCount = earlierCount + remaining.rowCount();
+    for (int count = earlierCount; count < endCount; count++) {
+      RowBatch row = remaining.sliceRows(0, 1);
+      int number =
+          plan.hasNumberedRows()
+              ? ByteBuffer.wrap(row.decodeRows().getFirst()[node.returnedColumnCount()]).getInt()
+              : count;
+      orderedRows[rowIndexes[number]] = row;
+      remaining = remaining.sliceRows(1, remaining.rowCount());
     }
-    var output = new RowBatchBuilder();
-    Arrays.stream(orderedRows).forEach(output::appendBatch);
-    return new Result(output.build(), result.commandTag(), null);
+    return new Result(
+        batch.rows(),
+        batch.commandTag(),
+        Results.mapContinuation(
+            batch.continuation(),
+            next ->
+                CompletableFuture.completedFuture(
+                    recordRows(next, rowIndexes, endCount, orderedRows))));
   }
 }

@@ -62,7 +62,7 @@ final class ModifyReferenceOperator implements Operator {
         new ShardCall(
             homeStatement,
             parameters.withBinaryColumns(
-                visibleColumnCount, visibleColumnCount + plan.getColumnCount()));
+                visibleColumnCount, visibleColumnCount + plan.getColumnCount() + (plan.isInQuery() ? 1 : 0)));
     return tryShareTransaction(context, call)
         .thenCompose(
             shared ->
@@ -141,7 +141,8 @@ final class ModifyReferenceOperator implements Operator {
         .filter(
             session ->
                 !context.isSubstatement()
-                    && table.canShareCommit()
+                    && !plan.isInQuery()
+ && table.canShareCommit()
                     && !plan.mayUseSequence()
                     && RoutedCall.isReplayable(homeStatement, session.getCatalog()))
         .map(
@@ -155,7 +156,19 @@ final class ModifyReferenceOperator implements Operator {
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
+  /** Returns the number of rows before the changed ones. */
+  private int countQueryRows(Result result) {
+    return !plan.isInQuery()
+        ? 0
+        : (int) result.rows().decodeRows().stream().filter(row -> row[row.length - 1][0] == 0).count();
+  }
+
   private Result keepVisibleColumns(Result result) {
+    if (plan.isInQuery()) {
+      return Result.ofRows(
+          RowBatchBuilder.keepColumns(
+              result.rows().sliceRows(0, countQueryRows(result)), visibleColumnCount));
+    }
     return new Result(
         visibleColumnCount == 0
             ? RowBatch.EMPTY
@@ -172,8 +185,7 @@ final class ModifyReferenceOperator implements Operator {
         results.stream()
             .flatMap(
                 result ->
-                    result.rows().decodeRows().stream()
-                        .gather(
+                    result.rows().decodeRows().stream().skip(countQueryRows(result)).gather(
                             Gatherers.windowFixed(VALUES_PER_STATEMENT / plan.getColumnCount())))
             .map(this::createApplyCall)
             .toList();
@@ -193,7 +205,7 @@ final class ModifyReferenceOperator implements Operator {
   private ShardCall createApplyCall(List<byte[][]> rows) {
     byte[][] values =
         rows.stream()
-            .flatMap(row -> Arrays.stream(row, visibleColumnCount, row.length))
+            .flatMap(row -> Arrays.stream(row, visibleColumnCount, visibleColumnCount + plan.getColumnCount()))
             .toArray(byte[][]::new);
     short[] formats = new short[values.length];
     for (int index = 0; index < formats.length; index++) {

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.sql.rewrite.UntypedKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -117,7 +118,7 @@ final class SessionFunctions {
 
   private static String getArgumentTemplate(SessionCall call, int index) {
     return switch (call.kind()) {
-      case NEXT_ID -> "kiloshard.get_bucket(%s)";
+      case NEXT_ID -> "kiloshard.get_bucket(%s) AS " + UntypedKeys.ID_BUCKET_ALIAS;
       case NEXT_IDS -> "(%s)::int4";
       case SET_CONFIG -> index < 2 ? "(%s)::text" : "(%s)::bool";
       case CURRENT_SETTING -> index < 1 ? "(%s)::text" : "(%s)::bool";

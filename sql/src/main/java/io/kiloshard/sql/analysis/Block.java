@@ -1,5 +1,7 @@
 package io.kiloshard.sql.analysis;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
@@ -179,6 +181,29 @@ public final class Block {
             .allMatch(
                 column ->
                     groupings.stream().anyMatch(grouping -> grouping.term().column() == column));
+  }
+
+  /**
+   * Tests whether only the primary key of {@code table} in GROUP BY makes one of its columns
+   * selectable, whose type has no equality.
+   */
+  public boolean selectsUngroupableColumn(Source table) {
+    if (!groupsByPrimaryKey(table)) {
+      return false;
+    }
+    QueryBody.Select select = Objects.requireNonNull(getSelect());
+    var input = new Span(select.from().getFirst().span().start(), select.whereEnd());
+    List<SourceColumn> groupable = table.getGroupableColumns();
+    return Stream.concat(
+            outputs.stream().map(output -> output.term().column()),
+            references.entrySet().stream()
+                .filter(reference -> !input.contains(reference.getKey()))
+                .filter(
+                    reference ->
+                        aggregates.stream()
+                            .noneMatch(call -> call.span().contains(reference.getKey())))
+                .map(Map.Entry::getValue))
+        .anyMatch(column -> column != null && column.source == table && !groupable.contains(column));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.TypeOids;
@@ -49,6 +50,10 @@ final class ExpressionBinder {
 
       case Expression.FieldSelection selection -> {
         bindExpressions(selection.getChildren(), scope);
+        // PostgreSQL reads (row).field as a column.
+        for (Scope owner = scope; owner != null; owner = owner.parent()) {
+          owner.namespace().sources().forEach(source -> source.rowReferences.remove(selection.operand().span()));
+        }
         bindFieldOrCall(
             Objects.toString(selection.field(), ""),
             selection,
@@ -119,6 +124,11 @@ final class ExpressionBinder {
     int referenceCount = block.references.size();
     int outerReferenceCount = block.outerReferenceCount;
     bindExpressions(call.getChildren(), scope);
+    for (Expression argument : call.arguments()) {
+      if (argument instanceof Expression.Star star && !star.qualifier().isEmpty()) {
+        addRowReference(star.span(), star.qualifier(), scope);
+      }
+    }
     Routine routine = binder.catalog.findRoutine(call.getName()).orElse(null);
     bindRoutine(routine, call, block);
     if (call.window() != null) {
@@ -263,7 +273,14 @@ final class ExpressionBinder {
       addReference(reference, null, scope.block());
     } else {
       scope.block().traits.add(Trait.INDIVISIBLE);
+      addRowReference(reference.span(), reference.names(), scope);
     }
+  }
+
+  private static void addRowReference(Span span, List<String> qualifier, Scope scope) {
+    findOwner(qualifier, scope).namespace().sources().stream()
+        .filter(source -> qualifier.equals(List.of(source.item.getVisibleName())))
+        .forEach(source -> source.rowReferences.add(span));
   }
 
   private static void bindWholeRow(List<String> qualifier, Scope scope) {

@@ -146,9 +146,16 @@ public final class RoutineCalls {
 
   /** The statement runs in the home bucket. */
   public void checkReferenceWrite(Table table) {
-    refuseCall(
-        call -> call.routine.scope() == Routine.Scope.BUCKET || call.routine.writesTables(),
-        "in a write to reference table " + table.name());
+    refuseCall(RoutineCalls::exceedsReferenceWrite, "in a write to reference table " + table.name());
+  }
+
+  /** Tests whether {@link #checkReferenceWrite} would pass. */
+  public boolean fitsReferenceWrite() {
+    return findCall(RoutineCalls::exceedsReferenceWrite) == null;
+  }
+
+  private static boolean exceedsReferenceWrite(Call call) {
+    return call.routine.scope() == Routine.Scope.BUCKET || call.routine.writesTables();
   }
 
   private void refuseCall(Predicate<Call> isRefused, String use) {

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.sql.syntax.Span;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Column;
@@ -43,6 +44,7 @@ public final class Source {
   final Block block;
   final FromItem item;
   final List<SourceColumn> columns = new ArrayList<>();
+  final List<Span> rowReferences = new ArrayList<>();
   final List<Expression> filters = new ArrayList<>();
   final List<BucketConstraint> constraints = new ArrayList<>();
   final List<Lookup> lookups = new ArrayList<>();
@@ -131,6 +133,11 @@ public final class Source {
     return isReadAsWhole
         && (block.hasTrait(Block.Trait.INDIVISIBLE)
             || !block.hasTrait(Block.Trait.TESTED_FOR_EXISTENCE));
+  }
+
+  /** Returns the expressions whose value is this source's whole row. */
+  public List<Span> getRowReferences() {
+    return rowReferences;
   }
 
   /** Tests for the table that an INSERT, UPDATE or DELETE writes. */

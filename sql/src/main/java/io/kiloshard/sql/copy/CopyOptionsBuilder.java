@@ -26,10 +26,7 @@ final class CopyOptionsBuilder {
     }
   }
 
-  /**
-   * No shard gets FREEZE, which only saves later vacuum work, and which it accepts in few
-   * transactions.
-   */
+  /** No row is loaded with FREEZE, which only saves later vacuum work. */
   boolean removeFreeze() {
     List<String> values = arguments.remove("freeze");
     return values != null && values.stream().noneMatch(value -> value.matches("(?i)false|off|0"));

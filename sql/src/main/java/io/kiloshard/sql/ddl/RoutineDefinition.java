@@ -17,6 +17,7 @@ public record RoutineDefinition(
     String name,
     boolean isPlpgsql,
     boolean isTrigger,
+    boolean isDeclaredStable,
     boolean returnsSet,
     boolean isAggregate,
     boolean acceptsRow,

@@ -15,6 +15,7 @@ public record InsertValuesNode(
     Table table,
     ValuesPlan values,
     int[] parameterTypes,
+    int returnedColumnCount,
     Invalidation invalidation,
     List<Plan> cellQueries,
     boolean touchesOnlyOwnKey,

@@ -134,6 +134,11 @@ public record Invalidation(
         : new Invalidation(scope, returningSuffix, visibleColumnCount, newEffects);
   }
 
+  /** Returns the invalidation of this statement with one more entry in its own RETURNING list. */
+  public Invalidation addVisibleColumn() {
+    return new Invalidation(scope, returningSuffix, visibleColumnCount + 1, effects);
+  }
+
   /** Creates the statement for {@code sql}, which must not end with a semicolon or a comment. */
   public ShardStatement createStatement(
       ShardStatement.Access access, String sql, int[] parameterTypes) {

@@ -1,5 +1,15 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.sql.syntax.Span;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import io.kiloshard.sql.syntax.Query;
+import java.util.Optional;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.syntax.Splicer;
+import java.util.function.IntFunction;
+import io.kiloshard.sql.syntax.CommonTable;
+import static java.util.Objects.requireNonNull;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
@@ -31,10 +41,13 @@ public final class ReferenceWritePlan {
   private final List<String> shippedNames;
 
   private final String homeSql;
+  private final boolean isInQuery;
 
-  public ReferenceWritePlan(Analysis analysis, Table table) {
-    this.table = table;
-    Statement statement = analysis.root().getStatement();
+  /** {@code write} is the outermost block, or the result of {@link #findWriteInQuery}. */
+  public ReferenceWritePlan(Analysis analysis, Block write, int visibleColumnCount) {
+    table = requireNonNull(write.findWrittenTable());
+    isInQuery = write != analysis.root();
+    Statement statement = write.getStatement();
     isInsert = statement instanceof Insert;
     List<String> storedNames = table.listStoredColumnNames();
     keyNames = table.requirePrimaryKey().getColumnNames();
@@ -59,18 +72,85 @@ public final class ReferenceWritePlan {
             ? storedNames
             : Stream.concat(keyNames.stream(), assignedNames.stream()).distinct().toList();
     checkSupported(analysis);
-    boolean hasReturning =
-        !(statement instanceof Insert insert
-                ? insert.returning()
-                : ((Modification) statement).returning())
-            .isEmpty();
-    String qualifier = analysis.root().getSources().getFirst().getQualifier();
-    homeSql =
+    String qualifier = write.getSources().getFirst().getQualifier();
+    String writeSql =
         statement.span().getText(analysis.sql())
-            + (hasReturning ? ", " : " RETURNING ")
+            + (write.getItems().isEmpty() ? " RETURNING " : ", ")
             + shippedNames.stream()
                 .map(name -> formatShippedValue(qualifier, name))
                 .collect(joining(", "));
+    homeSql = isInQuery ? formatQuery(analysis, write, writeSql, visibleColumnCount) : writeSql;
+  }
+
+  /**
+   * Returns the only write of a query, if it is a WITH entry that changes a reference table and the
+   * home shard can run the whole query.
+   */
+  public static @Nullable Block findWriteInQuery(Analysis analysis) {
+    if (analysis.writes().size() != 1 || !(analysis.root().getStatement() instanceof Query)) {
+      return null;
+    }
+    Block write = analysis.writes().getFirst();
+    Table table = write.findWrittenTable();
+    return table != null
+            && table.kind() == Table.Kind.REFERENCE
+            && !write.hasTrait(Block.Trait.UNKNOWN_OUTPUTS)
+            && findEntry(analysis, write).isPresent()
+            && analysis.lockingBlocks().isEmpty()
+            && analysis.root().getSubtreeSources().stream().noneMatch(Source::isDistributed)
+            && analysis.routineCalls().fitsReferenceWrite()
+        ? write
+        : null;
+  }
+
+  private static Optional<CommonTable> findEntry(Analysis analysis, Block write) {
+    return analysis.root().getStatement().with().stream()
+        .filter(entry -> entry.body().span().equals(write.getStatement().span()))
+        .filter(entry -> !entry.isRecursive())
+        .findAny();
+  }
+
+  /** Returns the client's query, whose rows are followed by those that {@code write} has changed. */
+  private String formatQuery(Analysis analysis, Block write, String writeSql, int visibleColumnCount) {
+    String sql = analysis.sql();
+    Statement query = analysis.root().getStatement();
+    CommonTable entry = findEntry(analysis, write).orElseThrow();
+    List<String> outputNames = write.getOutputNames();
+    int columnCount = outputNames.size() + shippedNames.size();
+    var splicer = new Splicer(sql);
+    int entryStart = entry.span().start();
+    splicer.insertText(
+        entryStart + (sql.startsWith(",", entryStart) ? "," : "WITH").length(),
+        " kiloshard_write (%s) AS (%s),"
+            .formatted(formatRange(0, columnCount, index -> "c" + index), writeSql));
+    splicer.replaceSpan(
+        entry.bodySpan(),
+        "(SELECT %s FROM kiloshard_write)"
+            .formatted(
+                formatRange(
+                    0,
+                    outputNames.size(),
+                    index -> "c" + index + " AS " + quoteIdentifier(outputNames.get(index)))));
+    int withEnd = query.with().getLast().bodySpan().end();
+    return "%s SELECT *, %s, false FROM (%s) kiloshard_query UNION ALL SELECT %s%s, true FROM kiloshard_write"
+        .formatted(
+            splicer.renderSpan(new Span(query.span().start(), withEnd)),
+            formatRange(0, shippedNames.size(), _ -> "NULL"),
+            sql.substring(withEnd, query.span().end()),
+            "NULL, ".repeat(visibleColumnCount),
+            formatRange(outputNames.size(), columnCount, index -> "c" + index));
+  }
+
+  private static String formatRange(int startIndex, int endIndex, IntFunction<String> formatter) {
+    return IntStream.range(startIndex, endIndex).mapToObj(formatter).collect(joining(", "));
+  }
+
+  /**
+   * Tests whether {@link #getHomeSql} returns the rows of a query and then the changed rows. One
+   * more column is true for the latter.
+   */
+  public boolean isInQuery() {
+    return isInQuery;
   }
 
   /** Returns the client's statement, with {@link #getColumnCount} more entries in RETURNING. */

@@ -60,7 +60,7 @@ public final class SqlTemplate {
     return renderParts(List.of(this));
   }
 
-  private static RenumberedSql renderParts(List<SqlTemplate> parts) {
+  static RenumberedSql renderParts(List<SqlTemplate> parts) {
     var sql = new StringBuilder();
     var numbers = new LinkedHashMap<Integer, Integer>();
     for (SqlTemplate part : parts) {

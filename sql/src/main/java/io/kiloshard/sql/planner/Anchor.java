@@ -51,7 +51,14 @@ record Anchor(List<Source> tables) {
   }
 
   boolean groupsWithinBuckets(Block block) {
-    return block.getSelect() == null || block.groupsWithinBuckets(tables.getFirst());
+    return block.getSelect() == null
+        || block.groupsWithinBuckets(tables.getFirst()) && canGroupMovedRows(block);
+  }
+
+  /** A table that is sent to the shards has no primary key there, so each column must be grouped. */
+  private boolean canGroupMovedRows(Block block) {
+    return block.getSources().stream()
+        .noneMatch(source -> !coversSource(source) && block.selectsUngroupableColumn(source));
   }
 
   private static @Nullable Anchor chooseBest(Block block, List<Anchor> candidates) {
@@ -119,6 +126,7 @@ record Anchor(List<Source> tables) {
     return findCandidates(block).stream()
         .filter(
             anchor -> block.getSelect() == null || block.isPartitionedBy(anchor.tables.getFirst()))
+.filter(anchor -> anchor.canGroupMovedRows(block))
         .toList();
   }
 

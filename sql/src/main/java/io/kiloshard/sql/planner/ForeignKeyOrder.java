@@ -152,7 +152,7 @@ final class ForeignKeyOrder {
             input);
   }
 
-  private static List<ForeignKey> listKeys(Catalog catalog, Block childWrite, Block parentWrite) {
+  static List<ForeignKey> listKeys(Catalog catalog, Block childWrite, Block parentWrite) {
     Table child = childWrite.findWrittenTable();
     Table parent = parentWrite.findWrittenTable();
     List<ForeignKey> keys = child == null ? null : child.foreignKeys();
@@ -163,11 +163,11 @@ final class ForeignKeyOrder {
             .toList();
   }
 
-  private static boolean removesValues(Block write, List<String> columnNames) {
+  static boolean removesValues(Block write, List<String> columnNames) {
     return isDelete(write) || write.getStatement().assignsAny(columnNames);
   }
 
-  private static boolean addsValues(Block write, List<String> columnNames) {
+  static boolean addsValues(Block write, List<String> columnNames) {
     return write.getStatement() instanceof Insert || write.getStatement().assignsAny(columnNames);
   }
 

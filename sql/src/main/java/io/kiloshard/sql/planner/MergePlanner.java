@@ -1,5 +1,8 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.core.catalog.ForeignKey;
+import java.util.Objects;
+import java.util.stream.Stream;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
@@ -175,6 +178,7 @@ final class MergePlanner {
                 + " AS "
                 + sourceQualifier;
     planActions(source, matches, unmatched);
+    checkDeletedParents(source, matches, unmatched);
     var declared = new MergeActions(table, actions);
     Optional<MergeActions> deletesLast = declared.findOrderWithDeletesLast();
     MergeActions ordered = deletesLast.orElse(declared);
@@ -254,18 +258,46 @@ final class MergePlanner {
    * Returns SQL for the shard key of a row that a clause writes, or null if it is not repeatable.
    */
   private @Nullable String findKeyValue(int clauseIndex) {
-    if (!(merge.clauses().get(clauseIndex).action() instanceof MergeStatement.InsertRow insert)) {
-      return RowIdentity.formatName(0);
-    }
-    Column key = table.getShardKeyColumn();
-    int index =
-        insert.columns().isEmpty()
-            ? table.columns().indexOf(key)
-            : insert.columns().indexOf(key.name());
-    Expression value =
-        index >= 0 && index < insert.values().size() && !"user".equals(insert.overriding())
-            ? insert.values().get(index)
+    return merge.clauses().get(clauseIndex).isMatched()
+        ? RowIdentity.formatName(0)
+        : findValue(clauseIndex, table.getShardKeyColumn());
+  }
+
+  /**
+   * Returns SQL for the value that a clause stores in {@code column}, or null if it stores none or
+   * the value is not repeatable.
+   */
+  private @Nullable String findValue(int clauseIndex, Column column) {
+    return switch (merge.clauses().get(clauseIndex).action()) {
+      case MergeStatement.InsertRow insert -> {
+        int index =
+            insert.columns().isEmpty()
+                ? table.columns().indexOf(column)
+                : insert.columns().indexOf(column.name());
+        yield index >= 0 && index < insert.values().size() && !"user".equals(insert.overriding())
+            ? formatRepeatable(insert.values().get(index))
             : null;
+      }
+      case MergeStatement.Update(List<Assignment> assignments) -> {
+        for (Assignment assignment : assignments) {
+          int index = assignment.columns().indexOf(column.name());
+          if (index >= 0) {
+            yield assignment.subscripts().isEmpty()
+                ? formatRepeatable(assignment.findValue(index))
+                : null;
+          }
+        }
+        yield formatTargetColumn(column.name());
+      }
+      case MergeStatement.Delete _, MergeStatement.DoNothing _ -> null;
+    };
+  }
+
+  private String formatTargetColumn(String name) {
+    return targetQualifier + '.' + quoteIdentifier(name);
+  }
+
+  private @Nullable String formatRepeatable(@Nullable Expression value) {
     return value == null
             || value.containsMatch(
                 node ->
@@ -276,17 +308,100 @@ final class MergePlanner {
         : value.span().getText(sql);
   }
 
+  /**
+   * Fails if a source row makes a row refer to one that a later source row deletes. See {@link
+   * RemovedParents}. Other orders of the source are valid too, so a key that a trigger can change,
+   * that can be deferred or that is not repeatable needs no check.
+   */
+  private void checkDeletedParents(String source, String matches, String unmatched) {
+    List<Integer> indexes = IntStream.range(0, merge.clauses().size()).boxed().toList();
+    String deleteIndexes =
+        indexes.stream()
+            .filter(index -> merge.clauses().get(index).action() instanceof MergeStatement.Delete)
+            .map(String::valueOf)
+            .collect(joining(", "));
+    if (deleteIndexes.isEmpty()
+        || table.hasDeferrableConstraints()
+        || table.hasTrait(Table.Trait.TRIGGERS)) {
+      return;
+    }
+    for (ForeignKey key : Objects.requireNonNullElse(table.foreignKeys(), List.<ForeignKey>of())) {
+      List<String> writtenKeys =
+          !key.hasAction() || !key.target().equals(table.name())
+              ? List.of()
+              : indexes.stream()
+                  .flatMap(
+                      index ->
+                          Stream.ofNullable(
+                              formatWrittenKeys(index, key, source, matches, unmatched)))
+                  .map(query -> stages.addQuery(query).formatQuery())
+                  .toList();
+      if (!writtenKeys.isEmpty()) {
+        String deletedKeys =
+            stages
+                .addQuery(
+                    "SELECT %1$s.kiloshard_row, %2$s FROM %3$s, %4$s WHERE %1$s.kiloshard_clause IN (%5$s) AND %6$s"
+                        .formatted(
+                            MATCHES_NAME,
+                            formatTargetColumns(key.targetColumns()),
+                            target,
+                            matches,
+                            deleteIndexes, getIdentity().formatJoin(targetQualifier, MATCHES_NAME)))
+                .formatQuery();
+        String names =
+            IntStream.range(0, key.columns().size())
+                .mapToObj(RowIdentity::formatName)
+                .collect(joining(", "));
+        requireNoRow(
+            "SELECT FROM (%1$s) written (number, is_changed, %3$s) JOIN %2$s deleted (number, %3$s) USING (%3$s) WHERE is_changed AND written.number < deleted.number"
+                .formatted(String.join(" UNION ALL ", writtenKeys), deletedKeys, names),
+            () -> RemovedParents.createViolation(table, key));
+      }
+    }
+  }
+
+  /**
+   * Returns a query for each row that a clause writes: its source row's number, whether {@code key}
+   * has a new value, and that value. Returns null if the value is unknown or never new.
+   */
+  private @Nullable String formatWrittenKeys(
+      int clauseIndex, ForeignKey key, String source, String matches, String unmatched) {
+    var values = new StringJoiner(", ");
+    boolean isAssigned = false;
+    for (String name : key.columns()) {
+      Column column = table.findColumn(name).orElseThrow();
+      String value = findValue(clauseIndex, column);
+      if (value == null) {
+        return null;
+      }
+      isAssigned |= !value.equals(formatTargetColumn(name));
+      values.add("CAST((%s) AS %s)".formatted(value, column.typeName()));
+    }
+    if (!merge.clauses().get(clauseIndex).isMatched()) {
+      return "SELECT kiloshard_row, true, %s FROM %s WHERE kiloshard_clause = %d"
+          .formatted(values, unmatched, clauseIndex);
+    }
+    return !isAssigned
+        ? null
+        : "SELECT %1$s.kiloshard_row, (%2$s) IS DISTINCT FROM (%3$s), %2$s FROM %4$s, %5$s, %6$s WHERE %7$s AND %1$s.kiloshard_row = %8$s.kiloshard_row"
+            .formatted(
+                MATCHES_NAME,
+                values,
+                formatTargetColumns(key.columns()),
+                target,
+                source,
+                matches,
+                formatMatch(clauseIndex),
+                sourceQualifier);
+  }
+
+  private String formatTargetColumns(List<String> names) {
+    return names.stream().map(this::formatTargetColumn).collect(joining(", "));
+  }
+
   /** Adds a stage that fails with {@code error} if {@code query} has a row. */
   private void requireNoRow(String query, Supplier<SqlException> error) {
-    // A scalar subquery fails if it has several rows.
-    PlanNode check =
-        stages.planStatement(
-            "SELECT WHERE (SELECT false FROM (" + query + ") conflicts, (VALUES (1), (2)) pair)");
-    stages.addStage(
-        new TranslateErrorNode(
-            failure -> failure.hasSqlState(SqlState.CARDINALITY_VIOLATION) ? error.get() : failure,
-            check),
-        List.of());
+    stages.addStage(stages.planRowCheck(query, error), List.of());
   }
 
   /** The lock makes the conditions see the newest version of each row, as in PostgreSQL. */
@@ -413,7 +528,7 @@ final class MergePlanner {
   /** Returns an expression that tells apart the locked rows that share a deferrable key. */
   private String formatRowDigest() {
     return table.columns().stream()
-        .map(column -> targetQualifier + '.' + quoteIdentifier(column.name()))
+        .map(column -> formatTargetColumn(column.name()))
         .collect(
             joining(", ", "pg_catalog.sha256(pg_catalog.textsend(ROW(", ")::pg_catalog.text))"));
   }

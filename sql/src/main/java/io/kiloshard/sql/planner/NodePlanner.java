@@ -1,5 +1,7 @@
 package io.kiloshard.sql.planner;
 
+import java.util.Objects;
+import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
@@ -155,9 +157,11 @@ record NodePlanner(StatementPlanner planner) {
 
   private static PlanNode createUnsplitNode(TypedStatement statement) {
     Analysis analysis = statement.analysis();
-    Table target = analysis.findTarget();
+    Block write =
+        Objects.requireNonNullElse(ReferenceWritePlan.findWriteInQuery(analysis), analysis.root());
+    Table target = write.findWrittenTable();
     if (target != null && target.kind() == Table.Kind.REFERENCE) {
-      var statements = new ReferenceWritePlan(analysis, target);
+      var statements = new ReferenceWritePlan(analysis, write, statement.countColumns());
       ShardStatement home =
           ShardStatement.ofTableWrite(
                   target, statements.getHomeSql(), statement.getParameterTypes())

@@ -1,5 +1,11 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.plan.ReferenceWritePlan;
+import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.core.catalog.Routine;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.analysis.RoutineCalls;
+import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.sql.analysis.Analysis;
@@ -18,7 +24,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the reads of a table that a WITH entry changes into entries before the first write. In
+ * Moves the reads of a table that a WITH entry changes, those in functions too, into entries before the first write. In
  * PostgreSQL those reads see the table as it was before the statement, so {@link
  * StagedWritePlanner} must run them first.
  */
@@ -27,12 +33,17 @@ final class ReadHoister {
 
   /** Returns the equivalent statement, or null if no read needs to move or one of them cannot. */
   static @Nullable String hoistReads(Analysis analysis) {
-    List<Source> reads =
-        StagedWritePlanner.canSplit(analysis)
-            ? new StageDependencies(analysis).listDependentSources()
-            : List.of();
-    if (reads.isEmpty()
-        || analysis.hasFeature(Analysis.Feature.AMBIGUOUS_NAMES)
+    if (!StagedWritePlanner.hasSeparableEntries(analysis)) {
+      return null;
+    }
+    var dependencies = new StageDependencies(analysis);
+    if (dependencies.hasIndirectDependency()) {
+      return ReferenceWritePlan.findWriteInQuery(analysis) != null
+          ? null
+          : hoistCalls(analysis, dependencies.listDependentCalls());
+    }
+    List<Source> reads = dependencies.listDependentSources();
+    if (reads.isEmpty() || analysis.hasFeature(Analysis.Feature.AMBIGUOUS_NAMES)
         || analysis.hasFeature(Analysis.Feature.SHARD_LOCAL_VALUE)
         || !analysis.lockingBlocks().isEmpty()
         || hasWritingCall(analysis)
@@ -53,9 +64,62 @@ final class ReadHoister {
     }
     ViewExpander.removeColumnSchemas(
         splicer, analysis, source -> source.getTable() == null ? null : source.getTable().name());
+    return insertEntries(analysis, splicer, entries.toString());
+  }
+
+  /** Returns the statement with the results of {@code calls}, or null if one of them cannot move. */
+  private static @Nullable String hoistCalls(Analysis analysis, List<RoutineCalls.Call> calls) {
+    if (calls.isEmpty()
+        || hasWritingCall(analysis)
+        || !calls.stream().allMatch(ReadHoister::canHoistCall)) {
+      return null;
+    }
+    var splicer = new Splicer(analysis.sql());
+    var entries = new StringBuilder();
+    var hoistedSpans = new HashSet<Span>();
+    for (RoutineCalls.Call call : calls) {
+      Span span = call.expression().span();
+      if (hoistedSpans.add(span)) {
+        String name = "kiloshard_call_" + hoistedSpans.size();
+        entries.append(" %s AS (SELECT %s),".formatted(name, span.getText(analysis.sql())));
+        splicer.replaceSpan(
+            span,
+            "(SELECT %1$s.%2$s FROM %1$s)".formatted(name, quoteIdentifier(call.routine().name())));
+      }
+    }
+    return insertEntries(analysis, splicer, entries.toString());
+  }
+
+  /** Tests for a call that has one value in the whole statement, and that a subquery can replace. */
+  private static boolean canHoistCall(RoutineCalls.Call call) {
+    Routine routine = call.routine();
+    return routine.isDeclaredStable()
+        && !routine.isVolatile()
+        && !routine.returnsSet()
+        && !routine.isAggregate()
+        && call.expression() instanceof Expression.FunctionCall function
+        && function.arguments().stream()
+            .noneMatch(argument -> argument.containsMatch(ReadHoister::mayVary))
+        && call.block().getSources().stream()
+            .noneMatch(
+                source ->
+                    source.getItem() instanceof FromItem.FunctionTable table
+                        && table.calls().contains(function));
+  }
+
+  private static boolean mayVary(Expression node) {
+    return node instanceof Expression.ColumnReference
+        || node instanceof Expression.Star
+        || node instanceof Expression.Subquery
+        || node instanceof Expression.FunctionCall;
+  }
+
+  /** Renders the statement with {@code entries}, which end with a comma, before its first write. */
+  private static String insertEntries(Analysis analysis, Splicer splicer, String entries) {
+    String sql = analysis.sql();
     int entryStart = findFirstWriteOffset(analysis);
     splicer.insertText(
-        entryStart + (sql.startsWith(",", entryStart) ? "," : "WITH").length(), entries.toString());
+        entryStart + (sql.startsWith(",", entryStart) ? "," : "WITH").length(), entries);
     return splicer.renderSpan(new Span(0, sql.length()));
   }
 

@@ -1,5 +1,9 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.plan.TranslateErrorNode;
+import io.kiloshard.core.error.SqlState;
+import java.util.function.Supplier;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.plan.AtomicNode;
@@ -34,7 +38,12 @@ final class StageBuilder {
                   Intermediate.formatRelation(columns, firstParameterIndex));
     }
 
-    String formatQuery() {
+    /** Returns the columns from {@code startIndex} to before {@code endIndex} as a result of their own. */
+    Rows selectColumns(int startIndex, int endIndex) {
+      return new Rows(columns.subList(startIndex, endIndex), firstParameterIndex + startIndex);
+    }
+
+  String formatQuery() {
       return formatQuery(columns.size());
     }
   }
@@ -65,6 +74,15 @@ final class StageBuilder {
     Plan plan = planner.planPart(new SqlTemplate(sql).renderSql(), parameterTypes);
     isReusable &= plan.isReusable();
     return plan.root();
+  }
+
+  /** Plans a statement that fails with {@code error} if {@code query} has a row. */
+  PlanNode planRowCheck(String query, Supplier<SqlException> error) {
+    // A scalar subquery fails if it has several rows.
+    return new TranslateErrorNode(
+        failure -> failure.hasSqlState(SqlState.CARDINALITY_VIOLATION) ? error.get() : failure,
+        planStatement(
+            "SELECT WHERE (SELECT false FROM (" + query + ") conflicts, (VALUES (1), (2)) pair)"));
   }
 
   Rows addQuery(String sql) {

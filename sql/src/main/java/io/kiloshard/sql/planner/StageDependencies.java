@@ -72,19 +72,23 @@ final class StageDependencies {
    * Tests whether a function, a trigger or a foreign key action depends on the order of the stages.
    */
   boolean hasIndirectDependency() {
-    for (RoutineCalls.Call call : analysis.routineCalls().getCalls()) {
-      WriteReach callee = WriteReach.findCall(catalog, call.routine());
-      Span span = call.expression().span();
-      if (listEarlier(changes, span).anyMatch(reach -> reach.isVisibleTo(callee))
-          || listEarlier(endPhases, span).anyMatch(callee::isVisibleTo)) {
-        return true;
-      }
-    }
-    return analysis.writes().stream()
-        .anyMatch(
+    return !listDependentCalls().isEmpty() || analysis.writes().stream().anyMatch(
             write ->
                 listEarlier(endPhases, write.getSources().getFirst().getItem().span())
                     .anyMatch(WriteReach.findRowPhase(catalog, write)::conflictsWith));
+  }
+
+  /** Returns the calls of functions that can see an earlier stage, or be seen by its triggers. */
+  List<RoutineCalls.Call> listDependentCalls() {
+    return analysis.routineCalls().getCalls().stream()
+        .filter(
+            call -> {
+              WriteReach callee = WriteReach.findCall(catalog, call.routine());
+              Span span = call.expression().span();
+              return listEarlier(changes, span).anyMatch(reach -> reach.isVisibleTo(callee))
+                  || listEarlier(endPhases, span).anyMatch(callee::isVisibleTo);
+            })
+        .toList();
   }
 
   private static Stream<WriteReach> listEarlier(List<Change> candidates, Span span) {

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -38,6 +39,9 @@ final class StagedWritePlanner {
   /** The SQL of each DELETE whose rows are locked, but not deleted yet. */
   private final Map<Block, String> deferredDeletes = new LinkedHashMap<>();
 
+  /** See {@link RemovedParents}. */
+  private final List<PlanNode> parentChecks = new ArrayList<>();
+
   private StagedWritePlanner(StatementPlanner planner, TypedStatement statement) {
     analysis = statement.analysis();
     stages = new StageBuilder(planner, statement.description());
@@ -53,12 +57,16 @@ final class StagedWritePlanner {
   }
 
   static boolean canSplit(Analysis analysis) {
+    return hasSeparableEntries(analysis) && !new StageDependencies(analysis).hasIndirectDependency();
+  }
+
+  /** As {@link #canSplit}, whether or not a function or trigger could notice the stages. */
+  static boolean hasSeparableEntries(Analysis analysis) {
     return analysis.writes().stream().anyMatch(write -> write != analysis.root())
         && analysis.writes().stream().allMatch(write -> write.findWrittenTable() != null)
         && !runsInOneBucket(analysis)
         && analysis.root().getStatement().with().stream()
-            .noneMatch(entry -> entry.isRecursive() || !entry.body().with().isEmpty())
-        && !new StageDependencies(analysis).hasIndirectDependency();
+            .noneMatch(entry -> entry.isRecursive() || !entry.body().with().isEmpty());
   }
 
   static Plan planStages(StatementPlanner planner, TypedStatement statement) {
@@ -79,18 +87,21 @@ final class StagedWritePlanner {
       }
       String prefix = splicer.renderSpan(new Span(root.span().start(), entry.span().start())) + ' ';
       if (!(entry.body() instanceof Query)) {
-        splicer.replaceSpan(entry.bodySpan(), addWrite(prefix, entry.body()));
+        splicer.replaceSpan(entry.bodySpan(), addWrite(prefix, entry));
       } else if (isReferenced(analysis, entry)) {
         splicer.replaceSpan(entry.bodySpan(), addQuery(prefix, entry.body()));
       }
     }
     PlanNode last = stages.planStatement(splicer.renderSpan(root.span()));
-    if (deferredDeletes.isEmpty()) {
+    if (deferredDeletes.isEmpty() && parentChecks.isEmpty()) {
       return stages.buildPlan(last);
     }
     PlanNode checked =
         ForeignKeyOrder.refuseViolations(last, findDependentKeys(analysis.root(), List.of()));
-    return stages.buildPlan(new DeferWritesNode(checked, takeReadyDeletes(List.of())));
+    return stages.buildPlan(
+        new DeferWritesNode(
+            checked,
+            Stream.concat(takeReadyDeletes(List.of()).stream(), parentChecks.stream()).toList()));
   }
 
   /** Adds the stage of a WITH entry, and returns the query that replaces its body. */
@@ -105,7 +116,8 @@ final class StagedWritePlanner {
   }
 
   /** As {@link #addQuery}, for a write. */
-  private String addWrite(String prefix, Statement body) {
+  private String addWrite(String prefix, CommonTable entry) {
+    Statement body = entry.body();
     Block write =
         analysis.writes().stream()
             .filter(block -> block.getStatement().span().equals(body.span()))
@@ -115,14 +127,44 @@ final class StagedWritePlanner {
       return addDeferredDelete(prefix, write);
     }
     List<Block> laterWrites = ForeignKeyOrder.listLaterWrites(analysis, write);
+    // PostgreSQL runs an entry that nothing reads after the later writes.
+    List<RemovedParents.Reference> references =
+        isResultRead(entry) ? RemovedParents.listReferences(analysis, write) : List.of();
+    String qualifier = write.getSources().getFirst().getQualifier();
+    List<String> keyItems =
+        references.stream()
+            .flatMap(reference -> reference.key().columns().stream())
+            .map(name -> qualifier + '.' + quoteIdentifier(name))
+            .toList();
+    String sql =
+        body.span().getText(analysis.sql())
+            + keyItems.stream().map(item -> ", " + item).collect(joining());
     StageBuilder.Rows rows =
         stages.addStage(
             ForeignKeyOrder.refuseViolations(
-                stages.planStatement(prefix + body.span().getText(analysis.sql())),
-                findDependentKeys(write, laterWrites)),
-            stages.describeQuery(prefix + formatReturningQuery(write, Stream.empty())));
+                stages.planStatement(prefix + sql), findDependentKeys(write, laterWrites)),
+            stages.describeQuery(prefix + formatReturningQuery(write, keyItems.stream())));
+    int visibleCount = rows.columns().size() - keyItems.size();
+    int startIndex = visibleCount;
+    for (RemovedParents.Reference reference : references) {
+      int endIndex = startIndex + reference.key().columns().size();
+      parentChecks.add(
+          RemovedParents.planCheck(
+              stages, reference, rows.selectColumns(startIndex, endIndex).formatQuery()));
+      startIndex = endIndex;
+    }
     takeReadyDeletes(laterWrites).forEach(delete -> stages.addStage(delete, List.of()));
-    return rows.formatQuery();
+    return rows.formatQuery(visibleCount);
+  }
+
+  private boolean isResultRead(CommonTable entry) {
+    return analysis.root().getSubtreeSources().stream()
+        .anyMatch(
+            source ->
+                source.isWriteResult()
+                    && ((FromItem.TableReference) source.getItem())
+                        .names()
+                        .equals(List.of(entry.name())));
   }
 
   private String addDeferredDelete(String prefix, Block write) {

@@ -80,7 +80,7 @@ public final class ValuesPlanner {
   }
 
   private ValuesPlan.Row planRow(ValuesRow row) {
-    var text = new StringJoiner(", ", "(", ")");
+    var cells = new ArrayList<String>();
     var idIndexes = IntStream.builder();
 
     KeyValue key = null;
@@ -105,6 +105,9 @@ public final class ValuesPlanner {
 
         value = new KeyValue.Parameter(nextEvaluatedIndex++);
         cellSql = "$" + nextEvaluatedIndex;
+      } else if (kind == null && isRowConstructor(cell) && cell.containsMatch(this::needsOtherShard)) {
+        // Only an assignment converts each field to the type that the column has for it.
+        cellSql = evaluateFields(cell);
       } else if (kind != null && value == null || cell.containsMatch(this::needsOtherShard)) {
         String typeName = columns.get(index).typeName();
         boolean usesText =
@@ -118,7 +121,7 @@ public final class ValuesPlanner {
         value = new KeyValue.Parameter(nextEvaluatedIndex++);
         cellSql = "$" + nextEvaluatedIndex + (usesText ? "::" + typeName : "");
       }
-      text.add(cellSql);
+      cells.add(cellSql);
       if (isKey) {
         key = value;
       } else if (kind != null && !isGeneratedId(row, index)) {
@@ -126,7 +129,50 @@ public final class ValuesPlanner {
       }
     }
     return new ValuesPlan.Row(
-        new SqlTemplate(text.toString()), key, explicitId, idIndexes.build().toArray());
+        new SqlTemplate('(' + String.join(", ", cells) + ')'),
+        key,
+        explicitId,
+        idIndexes.build().toArray(),
+        mayReturnFewerRows() ? addNumber(cells) : null);
+  }
+
+  private boolean mayReturnFewerRows() {
+    return table.isDistributed()
+        && !insert.returning().isEmpty()
+        && (insert.onConflict() != null || table.hasTrait(Table.Trait.TRIGGERS));
+  }
+
+  private ValuesPlan.NumberedRow addNumber(List<String> cells) {
+    Column key = table.getShardKeyColumn();
+    int keyIndex = columns.indexOf(key);
+    var typedCells = new ArrayList<>(cells);
+    typedCells.set(
+        keyIndex,
+        formatKeyCast(
+            cells.get(keyIndex), requireNonNull(KeyKind.findForColumn(table, key.name()))));
+    return ValuesPlan.NumberedRow.of(typedCells, keyIndex);
+  }
+
+  /** Returns SQL that has the fields of {@code row}, with parameters for those to be evaluated first. */
+  private String evaluateFields(Expression row) {
+    var fields = new StringJoiner(", ", "ROW(", ")");
+    for (Expression field : row.getChildren()) {
+      String fieldSql = field.span().getText(sql);
+      if (!field.containsMatch(this::needsOtherShard)) {
+        fields.add(fieldSql);
+      } else if (isRowConstructor(field)) {
+        fields.add(evaluateFields(field));
+      } else {
+        evaluatedCells.add(new SqlTemplate(fieldSql));
+        fields.add("$" + ++nextEvaluatedIndex);
+      }
+    }
+    return fields.toString();
+  }
+
+  private static boolean isRowConstructor(Expression expression) {
+    return expression instanceof Expression.Operation operation
+        && operation.operator() == Expression.Operator.ROW;
   }
 
   private boolean isGeneratedId(ValuesRow row, int index) {

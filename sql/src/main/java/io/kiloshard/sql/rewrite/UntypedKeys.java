@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.KeyKind;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
  * has a text key. PostgreSQL would choose text, and some drivers send no types.
  */
 public final class UntypedKeys {
+  /** Marks a select item as the bucket for {@code kiloshard.next_id}. */
+  public static final String ID_BUCKET_ALIAS = "kiloshard_id_bucket";
+
   private static final String INTEGER_PATTERN = "^-?[0-9]{1,19}$";
   private static final String UUID_PATTERN = "^[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}$";
   private static final Pattern OTHER_KEY = Pattern.compile(INTEGER_PATTERN + '|' + UUID_PATTERN);
@@ -46,14 +50,6 @@ public final class UntypedKeys {
   public static String addCasts(Analysis analysis, int[] parameterTypes) {
     String sql = analysis.sql();
     var splicer = new Splicer(sql);
-    boolean hasTextKey =
-        analysis.catalog().tables().stream()
-            .anyMatch(
-                table ->
-                    table.isDistributed()
-                        && !table.isInternal()
-                        && KeyKind.findForColumn(table, table.getShardKeyColumn().name())
-                            == KeyKind.TEXT);
     for (Expression.FunctionCall call : listCalls(analysis)) {
       Expression argument = call.arguments().getFirst();
       if (!(argument instanceof Expression.Parameter parameter)
@@ -61,8 +57,7 @@ public final class UntypedKeys {
         String text = argument.span().getText(sql) + "::pg_catalog.text";
         splicer.replaceSpan(
             call.span(),
-            hasTextKey
-                ? formatCall(text)
+            mayBeTextKey(analysis, call) ? formatCall(text)
                 : "CAST(CASE WHEN %1$s ~ '%2$s' THEN %3$s WHEN %1$s ~ '%4$s' THEN %5$s ELSE %6$s END AS pg_catalog.int4)"
                     .formatted(
                         text,
@@ -74,6 +69,18 @@ public final class UntypedKeys {
       }
     }
     return splicer.renderSpan(new Span(0, sql.length()));
+  }
+
+  /** An ID can be meant only for a table that has a column of global IDs. */
+  private static boolean mayBeTextKey(Analysis analysis, Expression.FunctionCall call) {
+    boolean isForId =
+        analysis.root().getItems().stream()
+            .anyMatch(item -> ID_BUCKET_ALIAS.equals(item.alias()) && item.expression().equals(call));
+    return analysis.catalog().tables().stream()
+        .filter(table -> table.isDistributed() && !table.isInternal())
+        .filter(table -> !isForId || table.columns().stream().anyMatch(Column::isIdentity))
+        .anyMatch(
+            table -> KeyKind.findForColumn(table, table.getShardKeyColumn().name()) == KeyKind.TEXT);
   }
 
   private static String formatCall(String argument) {

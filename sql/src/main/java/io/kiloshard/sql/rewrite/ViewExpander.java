@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import java.util.Map;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
@@ -33,6 +34,9 @@ public final class ViewExpander {
   /** A statement without views, and the views at any depth that it replaces. */
   public record Expansion(String sql, Set<TableName> views) {}
 
+  /** The entry of FROM that replaces a view. */
+  private record Subquery(String alias, String text) {}
+
   /** Returns a statement that a shard can run instead of {@code original}. */
   public static Expansion expandViews(Analysis original, Catalog catalog, List<String> searchPath) {
     Expansion expansion = expandForAnalysis(original, catalog, searchPath);
@@ -45,10 +49,18 @@ public final class ViewExpander {
       Analysis original, Catalog catalog, List<String> searchPath) {
     var views = new HashSet<TableName>();
     Analysis analysis = original;
-    for (String sql = expandLevel(analysis, views);
+    var level = new HashMap<Subquery, TableName>();
+    for (String sql = expandLevel(analysis, level);
         sql != null;
-        sql = expandLevel(analysis, views)) {
+        sql = expandLevel(analysis, level)) {
       analysis = Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath);
+      String typedSql = restoreRowTypes(analysis, level);
+      if (!typedSql.equals(sql)) {
+        analysis =
+            Analysis.analyzeStatement(typedSql, Parser.parseStatement(typedSql), catalog, searchPath);
+      }
+      views.addAll(level.values());
+      level.clear();
     }
     return new Expansion(analysis.sql(), views);
   }
@@ -57,7 +69,7 @@ public final class ViewExpander {
    * Expands one level of views, and adds them to {@code views}. Returns null if the statement uses
    * none.
    */
-  private static @Nullable String expandLevel(Analysis analysis, Set<TableName> views) {
+  private static @Nullable String expandLevel(Analysis analysis, Map<Subquery, TableName> views) {
     for (Block write : analysis.writes()) {
       View target = write.getSources().getFirst().getView();
       if (target != null) {
@@ -72,9 +84,9 @@ public final class ViewExpander {
       View view = source.getView();
       if (view != null && expandedSpans.add(source.getItem().span())) {
         analysis.checkRowTypeUnused(source);
-        views.add(view.name());
+        views.put(new Subquery(source.getItem().getVisibleName(), '(' + view.query() + ')'), view.name());
         replaceRelation(splicer, source, view.query());
-        restoreRowType(splicer, analysis, source, view);
+        
       }
     }
     if (expandedSpans.isEmpty()) {
@@ -88,39 +100,28 @@ public final class ViewExpander {
   }
 
   /**
-   * A subquery's row has the type record. The cast through text keeps a NULL row and GROUP BY
-   * valid.
+   * Casts the whole rows of the subqueries in {@code views}, which have the type record. The cast
+   * alone would turn an outer join's NULL into a row of NULLs.
    */
-  private static void restoreRowType(Splicer splicer, Analysis analysis, Source source, View view) {
-    Block root = analysis.root();
-    List<String> name = List.of(source.getItem().getVisibleName());
-    for (SelectItem item : root.getItems()) {
-      if (source.getBlock() == root
-          && root.getSelect() != null
-          && root.getSources().stream()
-              .allMatch(other -> other == source || other.getTable() != null)
-          && root.getDistinctTerms().isEmpty()
-          && item.expression() instanceof Expression.ColumnReference reference
-          && reference.names().equals(name)
-          && root.getSources().stream()
-              .flatMap(other -> other.getColumns().stream())
-              .noneMatch(column -> name.contains(column.getName()))
-          && !listColumnNames(source, view, analysis.catalog()).contains(name.getFirst())) {
-        splicer.insertText(reference.span().end(), "::pg_catalog.text::" + view.name().toSql());
+  private static String restoreRowTypes(Analysis analysis, Map<Subquery, TableName> views) {
+    String sql = analysis.sql();
+    var splicer = new Splicer(sql);
+    var replacedSpans = new HashSet<Span>();
+    for (Source source : analysis.root().getSubtreeSources()) {
+      TableName view =
+          source.getItem() instanceof FromItem.DerivedTable table
+              ? views.get(new Subquery(table.getVisibleName(), table.querySpan().getText(sql)))
+              : null;
+      for (Span span : source.getRowReferences()) {
+        if (view != null && replacedSpans.add(span)) {
+          splicer.replaceSpan(
+              span,
+              "CASE WHEN pg_catalog.num_nulls(%1$s) = 1 THEN NULL ELSE (%1$s)::%2$s END"
+                  .formatted(span.getText(sql), view.toSql()));
+        }
       }
     }
-  }
-
-  private static List<String> listColumnNames(Source source, View view, Catalog catalog) {
-    FromItem.Alias alias = source.getItem().alias();
-    Block query =
-        Analysis.analyzeStatement(
-                view.query(), Parser.parseStatement(view.query()), catalog, List.of())
-            .root();
-    return Stream.concat(
-            query.getOutputNames().stream(),
-            alias == null ? Stream.empty() : alias.columnNames().stream())
-        .toList();
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   private static void checkExpandable(Source source) {

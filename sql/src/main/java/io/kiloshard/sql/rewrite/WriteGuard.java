@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.sql.plan.ReferenceWritePlan;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -34,7 +35,7 @@ public final class WriteGuard {
             "writing to system relation " + target.getQualifier() + " is not supported",
             "Use SET or a DDL statement.");
       }
-      if (write != analysis.root()) {
+      if (write != analysis.root() && write != ReferenceWritePlan.findWriteInQuery(analysis)) {
         checkWriteInWith(write.getStatement(), table);
       }
       for (Assignment assignment : write.getStatement().getAssignments()) {

@@ -62,6 +62,11 @@ class IdsWithoutShardsTest {
     Sql.executeSql(connection, "CREATE TABLE tenants (name text) WITH (shard_key = 'name')");
     assertThat(Sql.queryLong(connection, "SELECT * FROM kiloshard.get_bucket('7')"))
         .isEqualTo(bucketByKey.get("7"));
+    assertThat(Sql.queryLong(connection, "SELECT kiloshard.next_id('7')") % Buckets.COUNT)
+        .isEqualTo(bucketByKey.get(7));
+    Sql.executeSql(connection, "ALTER TABLE tenants ADD id bigserial PRIMARY KEY");
+    assertThat(Sql.queryLong(connection, "SELECT kiloshard.next_id('7')") % Buckets.COUNT)
+        .isEqualTo(bucketByKey.get("7"));
   }
 
   /** The alias gives each key type its own prepared statement. */

@@ -23,7 +23,6 @@ class OpenDifferencesTest {
   OpenDifferencesTest() throws SQLException {
     schema.executeOnBoth(
         "CREATE TABLE orders (buyer_id bigint PRIMARY KEY, amount int) WITH (shard_key = 'buyer_id')",
-        "CREATE VIEW all_orders AS SELECT buyer_id FROM orders",
         "INSERT INTO orders SELECT n, 0 FROM generate_series(5, 50, 5) n");
   }
 
@@ -47,36 +46,5 @@ class OpenDifferencesTest {
   void skippedSubqueryRaisesNoError() throws SQLException {
     schema.assertSameRows(
         "SELECT count(CASE WHEN amount > 0 THEN (SELECT max(100 / amount) FROM orders) END) FROM orders");
-  }
-
-  @Test
-  @ExpectedToFail(JOURNAL)
-  void returningKeepsTheOrderOfValuesBesideSkippedRows() throws SQLException {
-    schema.assertSameRows(
-        "INSERT INTO orders SELECT generate_series(1, 60) ON CONFLICT DO NOTHING RETURNING buyer_id");
-  }
-
-  @Test
-  @ExpectedToFail(JOURNAL)
-  void copyFreezeRejectsAnOlderTableAfterAWrite() throws SQLException, IOException {
-    schema.executeOnBoth("INSERT INTO orders VALUES (1)");
-    schema.assertSameOutcome(
-        "COPY FREEZE",
-        connection -> Sql.copyText(connection, "COPY orders FROM STDIN (FREEZE)", "2\t0\n"));
-  }
-
-  @Test
-  @ExpectedToFail(JOURNAL)
-  void viewRowHasItsTypeInsideAnExpression() throws IOException {
-    schema.assertSameOutcome(
-        "the type of a view's row",
-        connection -> {
-          try (var statement = connection.createStatement()) {
-            return statement
-                .executeQuery("SELECT coalesce(v) FROM all_orders v WHERE buyer_id = 5")
-                .getMetaData()
-                .getColumnTypeName(1);
-          }
-        });
   }
 }

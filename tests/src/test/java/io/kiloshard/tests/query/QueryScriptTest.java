@@ -19,7 +19,7 @@ class QueryScriptTest {
         "write-visibility",
         "moved-values",
         "divided-inserts",
-        "rejected-statements"
+        "rejected-statements", "removed-parents", "returning-order", "view-rows", "functions-after-writes", "composite-values"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);

@@ -33,7 +33,7 @@ WITH o AS (DELETE FROM orders WHERE number <= 5 RETURNING number), i AS (DELETE 
 -- Functions read and write tables too.
 CREATE FUNCTION get_total(bigint) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT sum(amount) FROM invoices WHERE buyer_id = $1'
 CREATE FUNCTION add_invoice(bigint) RETURNS int LANGUAGE sql AS 'INSERT INTO invoices VALUES ($1, 77, 1) RETURNING amount'
-REFUSED WITH raised AS (UPDATE invoices SET amount = amount + 1 WHERE day > 0) SELECT get_total(20)
+WITH raised AS (UPDATE invoices SET amount = amount + 1 WHERE day > 0) SELECT get_total(20)
 WITH raised AS (UPDATE invoices SET amount = amount + 1 WHERE buyer_id = 20) SELECT get_total(20)
 WITH archived AS (UPDATE archive SET line = line + 1) SELECT get_total(20)
 REFUSED WITH added AS (SELECT add_invoice(20)), archived AS (UPDATE archive SET line = line + 1) SELECT count(*) FROM added, invoices WHERE day > 0

@@ -57,7 +57,7 @@ public final class RowRouter {
               requireNonNull(table.routingId()),
               "value in column \"%s\" of relation \"%s\" does not carry the bucket of its row")
           .withHint(
-              "Omit the column, or use an ID from kiloshard.next_id(key). To keep existing IDs, add \""
+              "Omit the column, or use an ID from kiloshard.next_id(key), with a cast if the driver sends no types. To keep existing IDs, add \""
                   + keyColumn.name()
                   + "\" to every unique constraint.");
     }

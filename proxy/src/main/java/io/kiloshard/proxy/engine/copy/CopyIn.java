@@ -1,5 +1,10 @@
 package io.kiloshard.proxy.engine.copy;
 
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -52,21 +57,34 @@ record CopyIn(
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    if (freezes && !context.getGateway().hasWritten()) {
-      return CompletableFuture.failedFuture(
-          new SqlException(
-              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction"));
-    }
     return SubstatementContext.runAtomically(
         context,
-        atomicContext -> {
-          var execution = new Execution(this, atomicContext);
-          return table.kind() == Table.Kind.REFERENCE
-              ? ReferenceCopies.lockCopies(atomicContext.getGateway(), table)
-                  .thenCompose(_ -> execution.loadInput())
-              : execution.loadInput();
-        });
+        atomicContext ->
+            checkFreeze(atomicContext)
+                .thenCompose(
+                    _ ->
+                        table.kind() == Table.Kind.REFERENCE
+                            ? Futures.discardValue(ReferenceCopies.lockCopies(atomicContext.getGateway(), table))
+                            : CompletableFuture.allOf())
+                .thenCompose(_ -> new Execution(this, atomicContext).loadInput()));
+  }
+
+  /**
+   * Lets one shard decide on FREEZE with a COPY of no rows. Every shard has the transaction's DDL
+   * and savepoints.
+   */
+  private CompletableFuture<?> checkFreeze(QueryContext context) {
+    if (!freezes) {
+      return CompletableFuture.allOf();
+    }
+    var statement =
+        ShardStatement.ofTableWrite(
+            table,
+            "COPY %s%s FROM STDIN (FREEZE)"
+                .formatted(table.name().toSql(), SqlText.formatColumnList(columns.stream())));
+    return context
+        .getGateway()
+        .execute(Buckets.HOME_BUCKET, new ShardCall(statement, Parameters.EMPTY, new byte[0], 0));
   }
 
   /** The state of one execution. */

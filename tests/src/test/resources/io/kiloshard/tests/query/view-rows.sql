@@ -1,0 +1,24 @@
+-- A view's whole row has the type of the view in every position.
+CREATE TABLE orders (buyer_id bigint PRIMARY KEY, amount float8) WITH (shard_key = 'buyer_id')
+CREATE VIEW all_orders AS SELECT buyer_id, amount FROM orders
+CREATE VIEW named_orders AS SELECT buyer_id AS v FROM orders
+CREATE VIEW nested_orders AS SELECT buyer_id, v AS whole FROM all_orders v
+CREATE TABLE archive (buyer_id bigint, whole all_orders) WITH (shard_key = 'buyer_id')
+INSERT INTO orders SELECT n, 1.0 / (n % 4 + 2) FROM generate_series(1, 9) n
+SELECT (coalesce(v)).amount FROM all_orders v ORDER BY buyer_id
+SELECT (array_agg(v ORDER BY buyer_id))[2].amount FROM all_orders v
+SELECT (array_agg(v.*))[1].amount FROM all_orders v WHERE buyer_id = 1
+SELECT (s.v).amount FROM (SELECT v FROM all_orders v ORDER BY buyer_id LIMIT 3) s ORDER BY 1
+SELECT DISTINCT v FROM all_orders v ORDER BY v
+SELECT v, count(*) FROM all_orders v GROUP BY v ORDER BY 1
+SELECT to_json(v)::text AS document, v AS whole FROM all_orders v GROUP BY v ORDER BY 1
+SELECT (v).amount FROM all_orders v GROUP BY v.amount ORDER BY 1
+SELECT n, v, v IS NULL, ROW(v.*)::text FROM generate_series(8, 11) n LEFT JOIN all_orders v ON v.buyer_id = n ORDER BY 1
+SELECT v FROM named_orders v ORDER BY 1
+SELECT (SELECT v FROM all_orders v WHERE buyer_id = 2)
+SELECT * FROM nested_orders ORDER BY 1
+SELECT json_agg(all_orders ORDER BY buyer_id)::text FROM all_orders
+SELECT v FROM all_orders v WHERE buyer_id < 3 UNION SELECT v FROM all_orders v WHERE buyer_id < 5 ORDER BY 1
+WITH w AS (SELECT v FROM all_orders v) SELECT a.v, b.v FROM w a JOIN w b ON (a.v).buyer_id = (b.v).buyer_id + 7 ORDER BY 1
+INSERT INTO archive SELECT buyer_id, v FROM all_orders v
+SELECT * FROM archive ORDER BY 1
