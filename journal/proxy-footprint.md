@@ -82,7 +82,7 @@ second on a busier host:
 
 A proxy exits when its heap is exhausted, so one huge query could end every connection. A size limit alone
 is not enough, since many sessions can send one at once. Large messages therefore reserve an estimate from
-a shared budget when their header arrives, and the lexer limits the token count. With a 96 MB heap, a
+a shared budget, and the lexer limits the token count. With a 96 MB heap, a
 30,000-row INSERT and a 5 MB value succeeded. Of six concurrent 5 MB values, one succeeded and five got
 `53300` in about 0.1 s.
 

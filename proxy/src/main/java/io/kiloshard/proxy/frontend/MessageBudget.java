@@ -2,7 +2,10 @@ package io.kiloshard.proxy.frontend;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the heap that all connections' large messages occupy while they run. Thread-safe. */
+/**
+ * Bounds the heap that all connections' messages occupy while they run. Large ones together get only
+ * a part of it, so that they never cause the refusal of a smaller one. Thread-safe.
+ */
 final class MessageBudget {
   private static final int MIN_COUNTED_BYTES = 1 << 20;
 
@@ -12,10 +15,18 @@ final class MessageBudget {
 
   private final int maxMessageBytes;
   private final long capacityBytes;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final long largeCapacityBytes;
+
+  /** A reservation above this size counts as large. */
+  private final long maxSmallBytes;
+
+  private long reservedBytes;
+  private long reservedLargeBytes;
 
   MessageBudget(int maxMessageBytes, long heapBytes) {
     capacityBytes = heapBytes / 2;
+    largeCapacityBytes = capacityBytes * 3 / 4;
+    maxSmallBytes = capacityBytes / 16;
     this.maxMessageBytes = (int) Math.min(maxMessageBytes, capacityBytes / VALUE_EXPANSION_FACTOR);
   }
 
@@ -23,22 +34,29 @@ final class MessageBudget {
     return maxMessageBytes;
   }
 
-  /** Returns the bytes to reserve for a message, which is 0 for a small one. */
-  long estimateBytes(int type, int length) {
-    long estimate =
-        (long) length
-            * (type == 'Q' || type == 'P' ? SQL_EXPANSION_FACTOR : VALUE_EXPANSION_FACTOR);
-    return estimate < MIN_COUNTED_BYTES ? 0 : Math.min(estimate, capacityBytes);
+  /**
+   * Returns the bytes to reserve for a message of which {@code receivedBytes} have arrived. That is
+   * 0 for a short one.
+   */
+  long estimateBytes(int type, int length, int receivedBytes) {
+    int factor = type == 'Q' || type == 'P' ? SQL_EXPANSION_FACTOR : VALUE_EXPANSION_FACTOR;
+    long estimate = receivedBytes < length ? receivedBytes : (long) length * factor;
+    return estimate < MIN_COUNTED_BYTES ? 0 : Math.min(estimate, largeCapacityBytes);
   }
 
-  boolean tryReserve(long byteCount) {
-    long previous =
-        reservedBytes.getAndUpdate(
-            total -> total + byteCount <= capacityBytes ? total + byteCount : total);
-    return previous + byteCount <= capacityBytes;
+  /** Changes one connection's reservation, unless there is no room. A decrease always succeeds. */
+  synchronized boolean tryResize(long oldBytes, long newBytes) {
+    long totalBytes = reservedBytes - oldBytes + newBytes;
+    long largeBytes = reservedLargeBytes - countLargeBytes(oldBytes) + countLargeBytes(newBytes);
+    if (totalBytes > capacityBytes || largeBytes > largeCapacityBytes) {
+      return false;
+    }
+    reservedBytes = totalBytes;
+    reservedLargeBytes = largeBytes;
+    return true;
   }
 
-  void releaseBytes(long byteCount) {
-    reservedBytes.addAndGet(-byteCount);
+  private long countLargeBytes(long byteCount) {
+    return byteCount > maxSmallBytes ? byteCount : 0;
   }
 }

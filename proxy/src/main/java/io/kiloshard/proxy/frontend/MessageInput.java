@@ -82,7 +82,7 @@ final class MessageInput {
 
   void releaseBudget() {
     if (reservedBytes > 0) {
-      budget.releaseBytes(reservedBytes);
+      budget.tryResize(reservedBytes, 0);
       reservedBytes = 0;
     }
   }
@@ -96,9 +96,8 @@ final class MessageInput {
     }
     int type = buffer.getByte(buffer.readerIndex());
     int length = peekLength(1, budget.getMaxMessageBytes());
-    long additionalBytes = budget.estimateBytes(type, length) - reservedBytes;
-    if (additionalBytes > 0) {
-      if (!budget.tryReserve(additionalBytes)) {
+    long neededBytes = budget.estimateBytes(type, length, buffer.readableBytes() - 1);
+    if (neededBytes > reservedBytes) { if (!budget.tryResize(reservedBytes, neededBytes)) {
         bytesToDiscard = 1 + length;
         SqlException error =
             new SqlException(
@@ -109,7 +108,7 @@ final class MessageInput {
             ? new ClientMessage.RefusedCopyData(error)
             : new ClientMessage.Invalid(error, type == 'Q');
       }
-      reservedBytes += additionalBytes;
+      reservedBytes = neededBytes;
     }
     ByteBuf body = readFrame(1, length);
     return body == null ? null : MessageDecoder.decodeMessage(type, body);

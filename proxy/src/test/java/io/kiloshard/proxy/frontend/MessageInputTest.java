@@ -87,6 +87,31 @@ class MessageInputTest {
     assertThat(second.readMessage()).isInstanceOf(ClientMessage.Query.class);
   }
 
+  @Test
+  void largestMessageLeavesRoomForSmallerOnes() {
+    assertThat(readQuery(MAX_MESSAGE_BYTES - 10)).isInstanceOf(ClientMessage.Query.class);
+
+    assertThat(readQuery(30_000)).isInstanceOf(ClientMessage.Query.class);
+  }
+
+  @Test
+  void stalledMessageReservesOnlyItsReceivedBytes() {
+    var stalled = new MessageInput(channel, budget);
+    stalled.appendBytes(Unpooled.buffer().writeByte('Q').writeInt(MAX_MESSAGE_BYTES));
+    assertThat(stalled.readMessage()).isNull();
+
+    assertThat(readQuery(MAX_MESSAGE_BYTES - 10)).isInstanceOf(ClientMessage.Query.class);
+  }
+
+  /** Reads a query of {@code length} characters on a connection that keeps its reservation. */
+  private ClientMessage readQuery(int length) {
+    ByteBuf query = Unpooled.buffer();
+    FrontendMessages.writeQuery(query, " ".repeat(length));
+    var input = new MessageInput(channel, budget);
+    input.appendBytes(query);
+    return input.readMessage();
+  }
+
   private List<ClientMessage> decodeStream(byte[] stream, int maxFragmentBytes) {
     var input = new MessageInput(channel, budget);
     var messages = new ArrayList<ClientMessage>();

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.syntax.Span;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class ReferenceWritePlan {
   private final String homeSql;
   private final boolean isInQuery;
 
-  /** {@code write} is the outermost block, or the result of {@link #findWriteInQuery}. */
+  /** {@code write} is the outermost block, or the result of {@link ReferenceEntries#findWriteInQuery}. */
   public ReferenceWritePlan(Analysis analysis, Block write, int visibleColumnCount) {
     table = requireNonNull(write.findWrittenTable());
     isInQuery = write != analysis.root();
@@ -82,39 +83,11 @@ public final class ReferenceWritePlan {
     homeSql = isInQuery ? formatQuery(analysis, write, writeSql, visibleColumnCount) : writeSql;
   }
 
-  /**
-   * Returns the only write of a query, if it is a WITH entry that changes a reference table and the
-   * home shard can run the whole query.
-   */
-  public static @Nullable Block findWriteInQuery(Analysis analysis) {
-    if (analysis.writes().size() != 1 || !(analysis.root().getStatement() instanceof Query)) {
-      return null;
-    }
-    Block write = analysis.writes().getFirst();
-    Table table = write.findWrittenTable();
-    return table != null
-            && table.kind() == Table.Kind.REFERENCE
-            && !write.hasTrait(Block.Trait.UNKNOWN_OUTPUTS)
-            && findEntry(analysis, write).isPresent()
-            && analysis.lockingBlocks().isEmpty()
-            && analysis.root().getSubtreeSources().stream().noneMatch(Source::isDistributed)
-            && analysis.routineCalls().fitsReferenceWrite()
-        ? write
-        : null;
-  }
-
-  private static Optional<CommonTable> findEntry(Analysis analysis, Block write) {
-    return analysis.root().getStatement().with().stream()
-        .filter(entry -> entry.body().span().equals(write.getStatement().span()))
-        .filter(entry -> !entry.isRecursive())
-        .findAny();
-  }
-
   /** Returns the client's query, whose rows are followed by those that {@code write} has changed. */
   private String formatQuery(Analysis analysis, Block write, String writeSql, int visibleColumnCount) {
     String sql = analysis.sql();
     Statement query = analysis.root().getStatement();
-    CommonTable entry = findEntry(analysis, write).orElseThrow();
+    CommonTable entry = ReferenceEntries.findEntry(analysis, write).orElseThrow();
     List<String> outputNames = write.getOutputNames();
     int columnCount = outputNames.size() + shippedNames.size();
     var splicer = new Splicer(sql);

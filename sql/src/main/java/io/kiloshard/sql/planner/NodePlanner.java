@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import java.util.Objects;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.core.catalog.Table;
@@ -158,7 +159,7 @@ record NodePlanner(StatementPlanner planner) {
   private static PlanNode createUnsplitNode(TypedStatement statement) {
     Analysis analysis = statement.analysis();
     Block write =
-        Objects.requireNonNullElse(ReferenceWritePlan.findWriteInQuery(analysis), analysis.root());
+        Objects.requireNonNullElse(ReferenceEntries.findWriteInQuery(analysis), analysis.root());
     Table target = write.findWrittenTable();
     if (target != null && target.kind() == Table.Kind.REFERENCE) {
       var statements = new ReferenceWritePlan(analysis, write, statement.countColumns());

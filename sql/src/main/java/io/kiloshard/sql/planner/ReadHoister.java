@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.core.catalog.Routine;
@@ -38,7 +39,7 @@ final class ReadHoister {
     }
     var dependencies = new StageDependencies(analysis);
     if (dependencies.hasIndirectDependency()) {
-      return ReferenceWritePlan.findWriteInQuery(analysis) != null
+      return ReferenceEntries.findWriteInQuery(analysis) != null
           ? null
           : hoistCalls(analysis, dependencies.listDependentCalls());
     }

@@ -1,6 +1,7 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.plan.ReferenceWritePlan;
+import io.kiloshard.sql.analysis.ReferenceEntries;
+
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -35,7 +36,7 @@ public final class WriteGuard {
             "writing to system relation " + target.getQualifier() + " is not supported",
             "Use SET or a DDL statement.");
       }
-      if (write != analysis.root() && write != ReferenceWritePlan.findWriteInQuery(analysis)) {
+      if (write != analysis.root() && write != ReferenceEntries.findWriteInQuery(analysis)) {
         checkWriteInWith(write.getStatement(), table);
       }
       for (Assignment assignment : write.getStatement().getAssignments()) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import io.netty.buffer.Unpooled;
+import io.kiloshard.pgwire.client.FrontendMessages;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.Connection;
@@ -75,24 +76,28 @@ class LargeResultTest {
   }
 
   @Test
-  void copyBesideLargeMessageLeavesItsConnectionUsable() throws Exception {
-    String url = CLUSTER.getUrls().getFirst();
-    String chunk = "CopyData " + "0\\tx\\n".repeat(40_000) + '\n';
+  void largeMessageDisplacesOnlyLargeCopyData() throws Exception {
+    try (var holder = new WireClient(CLUSTER.getUrls().getFirst())) {
+      // Without a Sync, the message keeps its reservation.
+      var parse = Unpooled.buffer();
+      FrontendMessages.writeParse(parse, "", "SELECT" + " ".repeat(17_000_000), new int[0]);
+      holder.sendBytes(parse);
+      Polling.waitUntil("the COPY is refused", () -> copyChunks(9_000).contains("E ERROR 53300"));
+
+      assertThat(copyChunks(200)).noneMatch(line -> line.startsWith("E "));
+    }
+  }
+
+  /** Returns the replies to a COPY of chunks of {@code rowCount} kilobytes, and its rollback. */
+  private static List<String> copyChunks(int rowCount) throws Exception {
+    String chunk = "CopyData " + ("0\\t" + "x".repeat(1_000) + "\\n").repeat(rowCount) + '\n';
     String script =
         "BEGIN\nCOPY large_notes FROM STDIN\n" + chunk.repeat(3) + "CopyDone\nROLLBACK\nTerminate";
-    try (var holder = new WireClient(url)) {
-      // The header alone reserves the memory for the whole message.
-      holder.sendBytes(Unpooled.buffer().writeByte('Q').writeInt(17_000_000));
-      Polling.waitUntil(
-          "the COPY is refused",
-          () -> {
-            try (var loader = new WireClient(url)) {
-              loader.sendBytes(MessageScript.encodeScript(script));
-              List<String> transcript = loader.readTranscript();
-              assertThat(transcript).anyMatch(line -> line.startsWith("C ROLLBACK"));
-              return transcript.contains("E ERROR 53300");
-            }
-          });
+    try (var loader = new WireClient(CLUSTER.getUrls().getFirst())) {
+      loader.sendBytes(MessageScript.encodeScript(script));
+      List<String> transcript = loader.readTranscript();
+      assertThat(transcript).anyMatch(line -> line.startsWith("C ROLLBACK"));
+      return transcript;
     }
   }
 
