@@ -136,7 +136,8 @@ public final class ChangeCodec {
         Changes.Change.PartitionChange.newBuilder()
             .setShardId(change.shardId())
             .setBuckets(encodeBuckets(change.buckets()))
-            .setPartitionHash(change.partitionHash());
+            .setPartitionHash(change.partitionHash())
+            .setCommitAgeNanos(change.commitAgeNanos());
     ifPresent(
         change.row(),
         row ->
@@ -159,7 +160,8 @@ public final class ChangeCodec {
                 resolveFormat(row.getFormat()),
                 row.getPartitionValue().toByteArray(),
                 row.getData().toByteArray())
-            : null);
+            : null,
+        change.getCommitAgeNanos());
   }
 
   private Changes.FormatReference createFormatReference(RowFormat format) {

@@ -55,7 +55,10 @@ public final class ShardReplyCodec {
               readRows(input, reply.getPage().getRowCount()),
               reply.getPage().getFetchedRowCount(),
               reply.getPage().getCrossShardAgeNanos(),
-              reply.getPage().getQueriedShardIdsList());
+              reply.getPage().getQueriedShardIdsList(),
+              reply.getPage().hasCommitAgeNanos()
+                  ? reply.getPage().getCommitAgeNanos()
+                  : ShardReply.NO_COMMIT);
       case PAGE_DECLINED ->
           new PageDeclined(
               ValueCodec.decodeBuckets(reply.getPageDeclined().getUnavailableBuckets()));
@@ -77,7 +80,8 @@ public final class ShardReplyCodec {
                   .setRowCount(page.rows().rowCount())
                   .setFetchedRowCount(page.fetchedRowCount())
                   .addAllQueriedShardIds(page.queriedShardIds())
-                  .setCrossShardAgeNanos(page.crossShardAgeNanos()));
+                  .setCrossShardAgeNanos(page.crossShardAgeNanos())
+                  .setCommitAgeNanos(page.commitAgeNanos()));
       case PageDeclined(BucketSet buckets) ->
           builder.setPageDeclined(
               Replies.PageDeclined.newBuilder()
@@ -95,6 +99,9 @@ public final class ShardReplyCodec {
     var builder = Replies.Completed.newBuilder();
     completed.notices().forEach(notice -> builder.addNotices(encodeError(notice)));
     completed.hints().forEach(hint -> builder.addHints(HINTS.encodeValue(hint)));
+    if (completed.commitAgeNanos() != ShardReply.NO_COMMIT) {
+      builder.setCommitAgeNanos(completed.commitAgeNanos());
+    }
     return builder
         .setRowCount(completed.rows().rowCount())
         .setCommandTag(completed.commandTag())
@@ -114,6 +121,7 @@ public final class ShardReplyCodec {
         completed.getCommitCounter(),
         completed.getTimestamp(),
         completed.getQuietNanos(),
+        completed.hasCommitAgeNanos() ? completed.getCommitAgeNanos() : ShardReply.NO_COMMIT,
         completed.getHintsCount() == 0
             ? Set.of()
             : Set.copyOf(mapList(completed.getHintsList(), HINTS::decodeValue)));

@@ -140,6 +140,7 @@ public final class ShardRequestCodec {
         Requests.ReserveCut.newBuilder()
             .setCutId(reserve.cutId())
             .setHoldsAllCommits(reserve.holdsAllCommits())
+            .setOrdersAllCommits(reserve.ordersAllCommits())
             .setExportsSnapshot(reserve.exportsSnapshot())
             .setTimeoutMillis(reserve.timeoutMillis());
     encodeTableSet(reserve.tables(), builder::setTables);
@@ -152,6 +153,7 @@ public final class ShardRequestCodec {
         reserve.getCutId(),
         decodeTableSet(reserve.hasTables(), reserve.getTables()),
         reserve.getHoldsAllCommits(),
+        reserve.getOrdersAllCommits(),
         reserve.getExportsSnapshot(),
         reserve.getTimeoutMillis());
   }

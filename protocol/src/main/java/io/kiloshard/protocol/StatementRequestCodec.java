@@ -137,6 +137,7 @@ final class StatementRequestCodec {
     encodeTableSet(scope.tables(), builder::setTables);
     encodeTableSet(scope.earlierTables(), builder::setEarlierTables);
     ValueCodec.encodeBucketSubset(scope.buckets(), builder::setBuckets);
+    ifPresent(scope.partitionHash(), builder::setPartitionHash);
     return builder.build();
   }
 
@@ -146,7 +147,8 @@ final class StatementRequestCodec {
         decodeTableSet(scope.hasEarlierTables(), scope.getEarlierTables()),
         scope.getCutId(),
         scope.getIsLastStep(),
-        ValueCodec.decodeBucketSubset(scope.hasBuckets(), scope.getBuckets()));
+        ValueCodec.decodeBucketSubset(scope.hasBuckets(), scope.getBuckets()),
+        scope.hasPartitionHash() ? scope.getPartitionHash() : null);
   }
 
   private static Requests.StartTimes encodeStartTimes(StartTimes times) {

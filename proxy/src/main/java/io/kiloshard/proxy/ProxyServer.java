@@ -56,6 +56,9 @@ public final class ProxyServer implements AutoCloseable {
     FunctionCounter.builder(
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
         .register(metrics.getRegistry());
+    FunctionCounter.builder(
+            "kiloshard.proxy.statement.cuts", view, ClusterView::getStatementCutCount)
+        .register(metrics.getRegistry());
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
     metadata.watchRecord(

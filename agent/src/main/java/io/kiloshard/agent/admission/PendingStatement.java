@@ -69,6 +69,9 @@ public final class PendingStatement extends PendingRequest {
   /** The time of the last commit that concerns a write's snapshot, once it has taken that. */
   private @Nullable Long lastCommitNanos;
 
+  /** The start of the newest commit in that snapshot. */
+  private @Nullable Long commitStartNanos;
+
   /** The start of the wait that the queue timeout applies to. */
   public long waitStartNanos = receivedNanos;
 
@@ -202,7 +205,10 @@ public final class PendingStatement extends PendingRequest {
     }
     if (cut == null) {
       long quietNanos = isolation.measureQuietNanos(getFootprint(), scope);
-      lastCommitNanos = System.nanoTime() - quietNanos;
+      long ageNanos = isolation.measureCommitAgeNanos(getFootprint());
+      long nowNanos = System.nanoTime();
+      lastCommitNanos = nowNanos - quietNanos;
+      commitStartNanos = nowNanos - ageNanos;
     } else {
       hasCutSnapshot = cut.isHolding();
       if (scope.isLastStep()) {
@@ -216,8 +222,17 @@ public final class PendingStatement extends PendingRequest {
     profile.recordReply(reply);
     ReadScope scope = request.readScope();
     return scope != null && reply instanceof Completed completed
-        ? completed.withQuietNanos(measureQuietNanos(scope))
+        ? completed.withQuietNanos(measureQuietNanos(scope)).withCommitAge(measureCommitAgeNanos())
         : reply;
+  }
+
+  private long measureCommitAgeNanos() {
+    if (cut != null) {
+      return ShardReply.NO_COMMIT;
+    }
+    return commitStartNanos != null
+        ? System.nanoTime() - commitStartNanos
+        : isolation.measureCommitAgeNanos(getFootprint());
   }
 
   private long measureQuietNanos(ReadScope scope) {

@@ -133,6 +133,15 @@ final class Batch {
     return guardedIndex < statements.size();
   }
 
+  /** Sets whether reads can see the writes. The batch's own reads cannot. */
+  void setWritesMayBeVisible(boolean value) {
+    for (PendingStatement write : statements.subList(readCount, statements.size())) {
+      if (write.batchedCommit != null) {
+        write.batchedCommit.setMayBeVisible(value);
+      }
+    }
+  }
+
   BucketSet getWrittenBuckets() {
     BucketSet buckets = BucketSet.EMPTY;
     for (int index = readCount; index < statements.size(); index++) {

@@ -232,6 +232,7 @@ final class StatementBatcher {
     lastSendNanos = sendNanos;
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
+    batch.setWritesMayBeVisible(true);
     ReplyFence.Commit commit = shard.writes().beginBatch(writtenBuckets);
     shard.restartOnFailure(
         batch
@@ -245,6 +246,8 @@ final class StatementBatcher {
                   busyBuckets =
                       runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);
                   shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+                  // The writes end or return to a queue within this task.
+                  batch.setWritesMayBeVisible(false);
                   List<PendingStatement> groupRetries =
                       batch.finishGroups(outcome, shard.metrics());
                   batch

@@ -8,6 +8,7 @@ import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.MoveAttempt;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.RowFormat;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
@@ -333,9 +334,14 @@ final class ChangeSubscriber {
                   int shardId,
                   var buckets,
                   long partitionHash,
-                  var row) -> {
+                  var row,
+                  long commitAgeNanos) -> {
             network.recordLoad(partitionHash);
-            cache.recordWrite(buckets, partitionHash, isOrdered(shardId, buckets) ? row : null);
+            cache.recordWrite(
+                buckets,
+                partitionHash,
+                isOrdered(shardId, buckets) ? row : null,
+                ReadScope.computeEventNanos(commitAgeNanos, loop.ticker().nanoTime()));
             // While a former caching agent watches too, the present one gets no rows.
             if (row == null && !network.receivesPages(partitionHash)) {
               cache.evictPartition(partitionHash);
@@ -400,7 +406,7 @@ final class ChangeSubscriber {
       if (source != null
           && source.isValid(loop.ticker().nanoTime())
           && source.hasClaimed(move.buckets())) {
-        unconfirmedWatches.forEach(hash -> cache.recordWrite(move.buckets(), hash, null));
+        unconfirmedWatches.forEach(hash -> cache.invalidatePartition(move.buckets(), hash));
       } else {
         cache.invalidateBuckets(move.buckets());
       }

@@ -6,6 +6,7 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement;
@@ -82,10 +83,7 @@ public final class CommitObserver {
       // tables.
       BucketSet buckets =
           request.buckets().isEmpty() ? BucketSet.of(Buckets.HOME_BUCKET) : request.buckets();
-      executor.accept(
-          request,
-          reply ->
-              publisher.sendAfterDelivery(buckets, request.call().keyHash(), reply, replySink));
+      executor.accept(request, reply -> sendReadReply(request, buckets, reply, replySink));
       return;
     }
     ObservedTransaction transaction = findTransaction(request);
@@ -99,6 +97,7 @@ public final class CommitObserver {
             request,
             capturing == null ? null : capturing.format(),
             cache.getClock(),
+            getNanos(),
             schemaVersion.getAsLong());
     executor.accept(
         capturing == null ? request : request.withCall(capturing.call()),
@@ -135,6 +134,9 @@ public final class CommitObserver {
   /** The same for a transaction. */
   public ReplyFence.Commit beginCommit(TransactionId id) {
     ObservedTransaction transaction = transactions.get(id);
+    if (transaction != null) {
+      recordCommitStart(transaction);
+    }
     return publisher.beginCommit(
         transaction != null && transaction.needsReplyFence()
             ? transaction.buckets
@@ -151,6 +153,7 @@ public final class CommitObserver {
       TransactionId id, Predicate<TableName> isSpannedTable) {
     ObservedTransaction transaction = transactions.get(id);
     if (transaction != null) {
+      recordCommitStart(transaction);
       transaction.isSpannedTable = isSpannedTable;
       addCommitMarks(transaction, isSpannedTable);
     }
@@ -193,7 +196,8 @@ public final class CommitObserver {
       if (transaction.changesCatalog && hasOutdatedPlan(transaction)) {
         invalidateShard();
       }
-      transaction.changes.forEach(this::applyChange);
+      long startNanos = Objects.requireNonNullElse(transaction.commitStartNanos, getNanos());
+      transaction.changes.forEach(change -> applyChange(change, startNanos));
       transaction.commitMarks.forEach(publisher::removePendingWrite);
       transaction.lockMarks.values().forEach(publisher::removePendingWrite);
       transaction.lockMarks.keySet().forEach(schemaLocks::removeLock);
@@ -208,6 +212,60 @@ public final class CommitObserver {
   /** Returns a sink that delays its reply until all caches have the writes of the transaction. */
   public Consumer<ShardReply> delayEndReply(TransactionId id, Consumer<ShardReply> replySink) {
     return reply -> publisher.runAfterTransactionDelivery(id, () -> replySink.accept(reply));
+  }
+
+  /** The partitions of a commit are known once the reply fence has passed it. */
+  private void sendReadReply(
+      Execute request, BucketSet buckets, ShardReply reply, Consumer<ShardReply> replySink) {
+    long keyHash = request.call().keyHash();
+    if (!(reply instanceof ShardReply.Completed completed)
+        || completed.commitAgeNanos() == ShardReply.NO_COMMIT) {
+      publisher.sendAfterDelivery(buckets, keyHash, reply, replySink);
+      return;
+    }
+    long tableStartNanos = getNanos() - completed.commitAgeNanos();
+    ReadScope scope = request.readScope();
+    Long partitionHash = scope == null ? null : scope.partitionHash();
+    List<TableName> tables = request.call().statement().effects().readTables();
+    if (partitionHash == null || tables == null) {
+      publisher.sendAfterDelivery(
+          buckets,
+          keyHash,
+          reply,
+          _ -> replySink.accept(completed.withCommitAge(getNanos() - tableStartNanos)));
+      return;
+    }
+    publisher.runAfterDelivery(
+        buckets,
+        keyHash,
+        () -> {
+          long partitionStartNanos = publisher.commitStarts.findStartNanos(tables, partitionHash);
+          long nowNanos = getNanos();
+          replySink.accept(
+              completed.withCommitAge(
+                  Math.max(nowNanos - tableStartNanos, nowNanos - partitionStartNanos)));
+        });
+  }
+
+  /** No reply waits for a commit with pending writes, so its changes count before it ends. */
+  private void recordCommitStart(ObservedTransaction transaction) {
+    if (transaction.commitStartNanos != null) {
+      return;
+    }
+    long nowNanos = getNanos();
+    transaction.commitStartNanos = nowNanos;
+    if (transaction.changesAnyTable
+        || !transaction.inheritedTables.isEmpty()
+        || hasOutdatedPlan(transaction)) {
+      publisher.commitStarts.recordCommit(null, null, nowNanos);
+    }
+    for (Change change : transaction.changes) {
+      publisher.commitStarts.recordCommit(change.table(), change.partitionHash(), nowNanos);
+    }
+  }
+
+  private long getNanos() {
+    return cache.loop.ticker().nanoTime();
   }
 
   private @Nullable ObservedTransaction findTransaction(Execute request) {
@@ -231,7 +289,13 @@ public final class CommitObserver {
     Execute request = write.request();
     BucketSet buckets = request.buckets().isEmpty() ? BucketSet.ALL : request.buckets();
     if (request.transaction() == null) {
-      ShardReply clientReply = write.extractChanges(reply, cache.captures, this::applyChange);
+      // A write that reads other rows can depend on commits that began after its arrival.
+      long startNanos =
+          request.call().statement().effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS)
+              ? getNanos()
+              : write.arrivalNanos();
+      ShardReply clientReply =
+          write.extractChanges(reply, cache.captures, change -> applyChange(change, startNanos));
       publisher.recordWrittenKey(buckets, request.call().keyHash());
       publisher.sendAfterDelivery(buckets, request.call().keyHash(), clientReply, replySink);
       return;
@@ -342,7 +406,7 @@ public final class CommitObserver {
     return request.buckets().isEmpty() ? publisher.findReachableBuckets() : request.buckets();
   }
 
-  private void applyChange(Change change) {
+  private void applyChange(Change change, long startNanos) {
     ObservedWrite write = change.write();
     TableName table = change.table();
     boolean isOutdated = isPlanOutdated(write);
@@ -351,9 +415,10 @@ public final class CommitObserver {
       return;
     }
     Long partitionHash = isOutdated ? null : change.partitionHash();
+    publisher.commitStarts.recordCommit(table, partitionHash, startNanos);
     publisher.getIndexBacklog().recordChange(table, partitionHash);
     if (partitionHash != null) {
-      recordWrite(write, partitionHash, change.row());
+      recordWrite(write, partitionHash, change.row(), startNanos);
     } else {
       invalidateTable(getWrittenBuckets(write.request()), table);
       if (write.changesCatalog()) {
@@ -368,22 +433,24 @@ public final class CommitObserver {
   }
 
   private void invalidateShard() {
+    publisher.commitStarts.recordCommit(null, null, getNanos());
     publisher.getIndexBacklog().recordChange(null, null);
     publisher.invalidateBuckets(publisher.findReachableBuckets());
     recordSchemaChange(Invalidations.ALL_TABLES);
   }
 
   /** Overlapping writes to one row may have committed in either order, so they only invalidate. */
-  private void recordWrite(ObservedWrite write, long partitionHash, @Nullable WrittenRow row) {
+  private void recordWrite(
+      ObservedWrite write, long partitionHash, @Nullable WrittenRow row, long startNanos) {
     BucketSet buckets = getWrittenBuckets(write.request());
     boolean isOrdered =
         row != null
             && !recentWrites.mayConflict(partitionHash, buckets, row, write.startTime())
             && !cache.isInvalidatedAfter(buckets, row.format().table(), write.startTime());
     WrittenRow orderedRow = isOrdered ? row : null;
-    cache.recordWrite(buckets, partitionHash, orderedRow);
+    cache.recordWrite(buckets, partitionHash, orderedRow, startNanos);
     recentWrites.recordWrite(partitionHash, buckets, row, cache.getClock());
-    publisher.publishWrite(buckets, partitionHash, orderedRow);
+    publisher.publishWrite(buckets, partitionHash, orderedRow, getNanos() - startNanos);
   }
 
   /**

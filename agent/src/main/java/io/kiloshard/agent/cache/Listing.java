@@ -64,14 +64,20 @@ final class Listing {
     }
   }
 
-  /** Rows, and for each shard of the group the version at or after which it was read. */
-  record Snapshot(SortedRows rows, long[] versions) {}
+  /**
+   * Rows, and for each shard of the group the version at or after which it was read.
+   *
+   * @param commitStartNanos the start of the newest commit that the rows may show
+   */
+  record Snapshot(SortedRows rows, long[] versions, long commitStartNanos) {}
 
   /** A query that concurrent readers of the same version share. */
-  record PendingQuery(long version, int limit, CompletableFuture<RowBatch> rows) {}
+  record PendingQuery(
+      long version, int limit, CompletableFuture<RowBatch> rows, PageQueries owner) {}
 
   /** The only difference between two versions of a shard's rows. */
-  private record Change(int bucket, long oldVersion, long newVersion, byte[] row) {}
+  private record Change(
+      int bucket, long oldVersion, long newVersion, byte[] row, long commitStartNanos) {}
 
   final Key key;
 
@@ -173,14 +179,15 @@ final class Listing {
   }
 
   /** Keeps {@code row} as the change between the two versions, and returns the added bytes. */
-  long addChange(int bucket, long oldVersion, long newVersion, WrittenRow row) {
+  long addChange(
+      int bucket, long oldVersion, long newVersion, WrittenRow row, long commitStartNanos) {
     if (format == null
         || !row.format().hasSameColumns(format)
         || !Arrays.equals(row.partitionValue(), partitionValue)) {
       return 0;
     }
     long oldBytes = ownBytes;
-    changes.add(new Change(bucket, oldVersion, newVersion, row.data()));
+    changes.add(new Change(bucket, oldVersion, newVersion, row.data(), commitStartNanos));
     ownBytes += CHANGE_OVERHEAD_BYTES + row.data().length;
     removeChanges(getMaxChangeCount());
     return ownBytes - oldBytes;
@@ -202,6 +209,7 @@ final class Listing {
         versions[shardIndex] = change.newVersion();
       }
     }
+    long commitStartNanos = snapshot.commitStartNanos();
     long[] oldVersions = snapshot.versions();
     Arrays.setAll(
         versions,
@@ -211,9 +219,10 @@ final class Listing {
       if (change.oldVersion() >= oldVersions[shardIndex]
           && change.newVersion() <= versions[shardIndex]) {
         rows.putRow(change.row(), change.bucket(), comparator, maxRowCount);
+        commitStartNanos = CommitStarts.selectLater(commitStartNanos, change.commitStartNanos());
       }
     }
-    snapshot = new Snapshot(rows, versions);
+    snapshot = new Snapshot(rows, versions, commitStartNanos);
     // A refresh in progress stores the versions from its start, and needs the changes again.
     removeChanges(refreshCount == 0 ? 0 : getMaxChangeCount());
     return true;

@@ -42,6 +42,9 @@ final class ObservedTransaction {
 
   boolean changesCatalog;
 
+  /** Null until its last step begins. */
+  @Nullable Long commitStartNanos;
+
   /** The marks of a two-phase commit make pages wait, so replies need not. */
   boolean needsReplyFence() {
     return isSpannedTable == null && (changesAnyTable || !changes.isEmpty());

@@ -25,9 +25,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param format if not null, the statement's rows end with the columns of that format
  * @param startTime the cache's clock before the statement ran
+ * @param arrivalNanos the event loop's time then
  */
 record ObservedWrite(
-    Execute request, @Nullable RowFormat format, long startTime, long startSchemaVersion) {
+    Execute request,
+    @Nullable RowFormat format,
+    long startTime,
+    long arrivalNanos,
+    long startSchemaVersion) {
   private static final Set<String> NO_CHANGE_TAGS = Set.of("UPDATE 0", "DELETE 0");
 
   /**

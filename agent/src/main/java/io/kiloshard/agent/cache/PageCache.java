@@ -141,7 +141,8 @@ public final class PageCache {
             removedBuckets.isEmpty()
                 ? snapshot.rows()
                 : snapshot.rows().withoutBuckets(removedBuckets, /* retainsLastRow= */ false),
-            versions));
+            versions,
+            snapshot.commitStartNanos()));
     updateSize(listing);
     return listing;
   }
@@ -179,8 +180,13 @@ public final class PageCache {
     }
   }
 
+  void invalidatePartition(BucketSet buckets, long partitionHash) {
+    recordWrite(buckets, partitionHash, null, loop.ticker().nanoTime());
+  }
+
   /** Raises the partition's version. Without {@code row}, the buckets must be queried again. */
-  void recordWrite(BucketSet buckets, long partitionHash, @Nullable WrittenRow row) {
+  void recordWrite(
+      BucketSet buckets, long partitionHash, @Nullable WrittenRow row, long commitStartNanos) {
     clock++;
     for (Listing listing : listingsByPartition.getOrDefault(partitionHash, List.of())) {
       applyInvalidations(listing);
@@ -192,7 +198,9 @@ public final class PageCache {
           continue;
         }
         if (row != null && buckets.size() == 1) {
-          chargeBytes(listing, listing.addChange(bucket, listing.writeTimes[index], clock, row));
+          chargeBytes(
+              listing,
+              listing.addChange(bucket, listing.writeTimes[index], clock, row, commitStartNanos));
         }
         listing.writeTimes[index] = clock;
       }

@@ -4,6 +4,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
@@ -11,6 +12,7 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
 import io.kiloshard.core.shard.ShardStatement;
+import io.netty.util.concurrent.Ticker;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class PageQueries {
   private static final int MAX_FETCHED_BYTES = 2 << 20;
 
+  private final Ticker ticker;
   private final PageSource source;
   private final PagePlan plan;
   private final ReadPage request;
@@ -40,7 +43,12 @@ final class PageQueries {
   long maxFetchedBytes = MAX_FETCHED_BYTES;
   private long fetchedBytes;
 
-  PageQueries(PageSource source, PagePlan plan, ReadPage request) {
+  /** The start of the newest commit that the request's rows may show. */
+  private long commitStartNanos;
+
+  PageQueries(Ticker ticker, PageSource source, PagePlan plan, ReadPage request) {
+    this.ticker = ticker;
+    commitStartNanos = CommitStarts.computeEarliestNanos(ticker.nanoTime());
     this.source = source;
     this.plan = plan;
     this.request = request;
@@ -49,17 +57,27 @@ final class PageQueries {
 
   static ShardRequest.Execute createQuery(ReadPage request, Assignment shard, ShardCall call) {
     return new ShardRequest.Execute(
-            shard.shardId(),
-            call,
-            request.settings(),
-            null,
-            shard.buckets(),
-            request.catalogVersion(),
-            null,
-            request.queryId(),
-            request.holdBudgetMillis(),
-            request.getCommitCounter(shard.shardId()))
-        .withMultiRound(request.call().query().index() != null);
+        shard.shardId(),
+        call,
+        request.settings(),
+        null,
+        shard.buckets(),
+        request.catalogVersion(),
+        null,
+        request.queryId(),
+        request.holdBudgetMillis(),
+        request.getCommitCounter(shard.shardId()),
+        ReadScope.ofPage(request.call().findPartitionHash()),
+        0,
+        request.call().query().index() != null);
+  }
+
+  long getCommitStartNanos() {
+    return commitStartNanos;
+  }
+
+  void recordCommitStart(long startNanos) {
+    commitStartNanos = CommitStarts.selectLater(commitStartNanos, startNanos);
   }
 
   <T> CompletableFuture<T> refusePage(ShardReply reply) {
@@ -121,6 +139,10 @@ final class PageQueries {
           if (reply instanceof ShardReply.Completed completed
               && completed.notices().isEmpty()
               && fetchedBytes < maxFetchedBytes) {
+            if (completed.commitAgeNanos() != ShardReply.NO_COMMIT) {
+              recordCommitStart(
+                  source.computeEventNanos(completed.commitAgeNanos(), ticker.nanoTime()));
+            }
             fetchedRowCount += completed.rows().rowCount();
             fetchedBytes += completed.rows().length();
             rows.complete(completed.rows());

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
@@ -52,6 +53,7 @@ final class PageRead {
   private final ReadPage request;
   private final List<Assignment> assignments;
   private final PageQueries queries;
+  private final long arrivalNanos;
 
   /** The listing's versions when the request arrived, if it has waited for another refresh. */
   private long @Nullable [] arrivalVersions;
@@ -74,7 +76,8 @@ final class PageRead {
     policy = source.getListingPolicy();
     this.plan = plan;
     this.request = request;
-    queries = new PageQueries(source, plan, request);
+    arrivalNanos = cache.loop.ticker().nanoTime();
+    queries = new PageQueries(cache.loop.ticker(), source, plan, request);
     assignments = request.group().getAssignments();
   }
 
@@ -114,7 +117,8 @@ final class PageRead {
                 rows,
                 queries.fetchedRowCount,
                 getCrossShardAgeNanos(),
-                indexRead == null ? List.of() : indexRead.listQueriedShardIds());
+                indexRead == null ? List.of() : indexRead.listQueriedShardIds(),
+                measureCommitAgeNanos());
           }
           return queries.refusal != null
               ? queries.refusal
@@ -152,6 +156,18 @@ final class PageRead {
     return indexRead.readPage(getTableSlot());
   }
 
+  /**
+   * The page has every commit that was acknowledged before its arrival. If no other agent has a
+   * part of it, that time is an exact start.
+   */
+  private long measureCommitAgeNanos() {
+    long startNanos = queries.getCommitStartNanos();
+    if (request.group().getBuckets().size() == Buckets.COUNT) {
+      return startNanos - arrivalNanos > 0 ? 0 : ShardReply.NO_COMMIT;
+    }
+    return cache.loop.ticker().nanoTime() - startNanos;
+  }
+
   private long getCrossShardAgeNanos() {
     Long partitionHash = request.call().findPartitionHash();
     if (partitionHash != null) {
@@ -181,7 +197,7 @@ final class PageRead {
         .thenCompose(
             overdueBuckets -> {
               if (!overdueBuckets.isEmpty()) {
-                cache.recordWrite(overdueBuckets, lookup.partitionHash(), null);
+                cache.invalidatePartition(overdueBuckets, lookup.partitionHash());
               }
               arrivalVersions = null;
               return readThroughCache(lookup);
@@ -214,6 +230,7 @@ final class PageRead {
     boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
     if (found != null && snapshot != null && isCovered && isCurrent(found)) {
       recordRead(found);
+      queries.recordCommitStart(snapshot.commitStartNanos());
       return slicePage(snapshot.rows(), start);
     }
     if (found != null && found.refreshCount > 0 && (policy.isShared() || snapshot == null)) {
@@ -261,7 +278,7 @@ final class PageRead {
         queries.findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
     CompletableFuture<SortedRows> current =
         snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes)
-            ? refreshShards(listing, snapshot.rows(), staleIndexes, start)
+            ? refreshShards(listing, snapshot, staleIndexes, start)
             : readAllShards(listing, end);
     return current.thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
   }
@@ -274,7 +291,8 @@ final class PageRead {
 
   /** Queries the stale shards of a listing for a page at {@code start}. */
   private CompletableFuture<SortedRows> refreshShards(
-      Listing listing, SortedRows rows, BitSet staleIndexes, int start) {
+      Listing listing, Listing.Snapshot snapshot, BitSet staleIndexes, int start) {
+    SortedRows rows = snapshot.rows();
     // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
     int neededCount =
         Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, policy.maxRowCount());
@@ -285,10 +303,16 @@ final class PageRead {
     queries.maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
     return storeRows(
         listing,
-        reader ->
-            queries
-                .createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
-                .refreshShards(rows, staleIndexes, /* retainsLastRow= */ false));
+        reader -> {
+          // While the refresh has waited for its permit, changes may have been applied to these
+          // rows.
+          queries.recordCommitStart(snapshot.commitStartNanos());
+          queries.recordCommitStart(
+              Objects.requireNonNull(listing.getSnapshot()).commitStartNanos());
+          return queries
+              .createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
+              .refreshShards(rows, staleIndexes, /* retainsLastRow= */ false);
+        });
   }
 
   /** Replaces all rows of a listing, for a page that ends at {@code end}. */
@@ -348,7 +372,8 @@ final class PageRead {
             .thenApply(
                 rows -> {
                   recordRead(listing);
-                  listing.setSnapshot(new Listing.Snapshot(rows, versions));
+                  listing.setSnapshot(
+                      new Listing.Snapshot(rows, versions, queries.getCommitStartNanos()));
                   cache.updateSize(listing);
                   return rows;
                 });
@@ -430,11 +455,16 @@ final class PageRead {
           && queries.canServeReads(shard, request.getCommitCounter(shard.shardId()))) {
         return pending
             .rows()
-            .thenApply(rows -> rows.sliceRows(0, Math.min(limit, rows.rowCount())))
+            .thenApply(
+                rows -> {
+                  queries.recordCommitStart(pending.owner().getCommitStartNanos());
+                  return rows.sliceRows(0, Math.min(limit, rows.rowCount()));
+                })
             .exceptionallyCompose(_ -> reader.readRows(shardIndex, limit));
       }
       var started =
-          new Listing.PendingQuery(versions[shardIndex], limit, reader.readRows(shardIndex, limit));
+          new Listing.PendingQuery(
+              versions[shardIndex], limit, reader.readRows(shardIndex, limit), queries);
       listing.pendingQueries[shardIndex] = started;
       return started
           .rows()

@@ -24,6 +24,11 @@ public interface PageSource {
     return CompletableFuture.completedFuture(false);
   }
 
+  /** Returns the latest time of an event whose age is in the reply to a query. */
+  default long computeEventNanos(long ageNanos, long nowNanos) {
+    return nowNanos - ageNanos;
+  }
+
   /** Tests whether this event loop serves the shard. */
   default boolean ownsShard(int shardId) {
     return false;

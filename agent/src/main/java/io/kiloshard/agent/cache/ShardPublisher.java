@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * write may be acknowledged. Confined to the event loop.
  */
 public final class ShardPublisher {
+  final CommitStarts commitStarts;
   private final ChangePublisher publisher;
   private final ReplyFence fence;
   private final IndexBacklog indexBacklog;
@@ -55,6 +56,7 @@ public final class ShardPublisher {
     indexBacklog = new IndexBacklog(this, publisher, shardId, schemaVersion, indexedTables);
     this.publisher = publisher;
     fence = new ReplyFence(publisher.loop, this::markOverdueCommit);
+    commitStarts = new CommitStarts(publisher.loop.ticker().nanoTime());
     this.shardId = shardId;
     this.schemaVersion = schemaVersion;
     this.epoch = epoch;
@@ -138,7 +140,8 @@ public final class ShardPublisher {
    * With several watchers, one could show the row before another has it, so all must query. Until
    * an activation is delivered, some watches may not have arrived.
    */
-  void publishWrite(BucketSet buckets, long partitionHash, @Nullable WrittenRow row) {
+  void publishWrite(
+      BucketSet buckets, long partitionHash, @Nullable WrittenRow row, long commitAgeNanos) {
     List<Subscription> watchers = publisher.getWatchers(partitionHash);
     publishChange(
         watchers,
@@ -146,7 +149,8 @@ public final class ShardPublisher {
             shardId,
             buckets,
             partitionHash,
-            watchers.size() == 1 && activationDelivery.isDone() ? row : null));
+            watchers.size() == 1 && activationDelivery.isDone() ? row : null,
+            commitAgeNanos));
   }
 
   void publishTableChange(BucketSet buckets, TableName table) {
@@ -218,6 +222,7 @@ public final class ShardPublisher {
 
   /** Returns the action that removes the mark. */
   private Runnable markOverdueCommit(BucketSet buckets) {
+    commitStarts.recordCommit(null, null, publisher.loop.ticker().nanoTime());
     PendingWrites.Entry entry =
         addPendingWrite(
             buckets.intersect(findReachableBuckets()), Invalidations.ALL_TABLES, null, false);
@@ -248,13 +253,17 @@ public final class ShardPublisher {
   /** The same, for a statement on the shard key of {@code keyHash}. */
   void sendAfterDelivery(
       BucketSet buckets, long keyHash, ShardReply reply, Consumer<ShardReply> replySink) {
-    if (!hasCachedRows()) {
+    if (hasCachedRows()) {
+      runAfterDelivery(buckets, keyHash, () -> replySink.accept(reply));
+    } else {
       replySink.accept(reply);
-      return;
     }
+  }
+
+  /** Runs {@code action} once the writes that are visible now are observed and delivered. */
+  void runAfterDelivery(BucketSet buckets, long keyHash, Runnable action) {
     CompletableFuture<Void> delivery = takeDelivery();
-    fence.runAfterVisibleWrites(
-        buckets, keyHash, () -> Deliveries.runAfter(delivery, () -> replySink.accept(reply)));
+    fence.runAfterVisibleWrites(buckets, keyHash, () -> Deliveries.runAfter(delivery, action));
   }
 
   /** Attributes the changes that were just published to a transaction that has ended. */

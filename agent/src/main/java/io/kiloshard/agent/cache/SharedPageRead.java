@@ -1,6 +1,7 @@
 package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
@@ -199,6 +200,11 @@ final class SharedPageRead implements PageSource {
     } else {
       dispatchRequest(query, querySink);
     }
+  }
+
+  @Override
+  public long computeEventNanos(long ageNanos, long nowNanos) {
+    return ReadScope.computeEventNanos(ageNanos, nowNanos);
   }
 
   @Override

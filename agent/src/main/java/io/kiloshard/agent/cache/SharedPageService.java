@@ -269,6 +269,11 @@ public final class SharedPageService {
         read,
         read.areLeasesValid(leased.group(), loop.ticker().nanoTime())
             ? page
-            : new ShardReply.Page(page.rows(), page.fetchedRowCount(), 0, page.queriedShardIds()));
+            : new ShardReply.Page(
+                page.rows(),
+                page.fetchedRowCount(),
+                0,
+                page.queriedShardIds(),
+                page.commitAgeNanos()));
   }
 }

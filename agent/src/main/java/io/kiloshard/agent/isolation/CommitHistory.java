@@ -36,13 +36,26 @@ public final class CommitHistory {
     private final Kind kind;
     private final BucketSet buckets;
     private final BucketSet remoteBuckets;
+    private long startTime;
+    private boolean mayBeVisible;
     private int activeIndex = activeCommits.size();
     private @Nullable CompletableFuture<Void> end;
 
-    private Commit(Kind kind, BucketSet buckets, BucketSet remoteBuckets) {
+    private Commit(Kind kind, BucketSet buckets, BucketSet remoteBuckets, long startTime) {
+      this.startTime = startTime;
       this.remoteBuckets = remoteBuckets;
       this.kind = kind;
       this.buckets = buckets;
+    }
+
+    /** Must be set before PostgreSQL gets the commit. Only then does it count for a commit age. */
+    public void setMayBeVisible(boolean value) {
+      mayBeVisible = value;
+    }
+
+    /** For a write that has yet to read rows, which later commits may change. */
+    public void deferStartUntilEnd() {
+      startTime = Long.MAX_VALUE;
     }
 
     /** Must also be called after a failure. It may be called more than once. */
@@ -84,9 +97,12 @@ public final class CommitHistory {
     startNanos = clock.getAsLong();
   }
 
-  Commit beginCommit(Footprint written, TableSet remoteTables, BucketSet remoteBuckets) {
+  /** {@code startTime} is the value of {@link #getTime} when the shard was asked to commit. */
+  Commit beginCommit(
+      Footprint written, TableSet remoteTables, BucketSet remoteBuckets, long startTime) {
     var commit =
-        new Commit(new Kind(written.tables(), remoteTables), written.buckets(), remoteBuckets);
+        new Commit(
+            new Kind(written.tables(), remoteTables), written.buckets(), remoteBuckets, startTime);
     activeCommits.add(commit);
     return commit;
   }
@@ -123,6 +139,25 @@ public final class CommitHistory {
     return getTime() - lastTime;
   }
 
+  /** Returns the time since the start of the newest commit that {@code read} can have seen. */
+  long measureCommitAgeNanos(Footprint read) {
+    long lastTime = unknownCommitTime;
+    for (Commit commit : activeCommits) {
+      if (commit.mayBeVisible
+          && commit.startTime > lastTime
+          && commit.kind.tables().intersects(read.tables())
+          && commit.buckets.intersects(read.buckets())) {
+        lastTime = commit.startTime;
+      }
+    }
+    for (Map.Entry<Kind, CommitTimes> entry : commitTimes.entrySet()) {
+      if (entry.getKey().tables().intersects(read.tables())) {
+        lastTime = Math.max(lastTime, entry.getValue().findLastStartTime(read.buckets()));
+      }
+    }
+    return Math.max(0, getTime() - lastTime);
+  }
+
   /**
    * Completes when the present commits that wrote {@code tables} on this shard alone have ended.
    */
@@ -139,9 +174,10 @@ public final class CommitHistory {
     if (commitTimes.size() == MAX_KIND_COUNT && !commitTimes.containsKey(commit.kind)) {
       mergeKinds();
     }
+    long time = getTime();
     commitTimes
         .computeIfAbsent(commit.kind, _ -> new CommitTimes())
-        .addCommit(getTime(), commit.buckets, commit.remoteBuckets);
+        .addCommit(Math.min(commit.startTime, time), time, commit.buckets, commit.remoteBuckets);
   }
 
   private void mergeKinds() {
@@ -151,7 +187,7 @@ public final class CommitHistory {
     commitTimes.put(Kind.ANY, merged);
   }
 
-  private long getTime() {
+  long getTime() {
     return clock.getAsLong() - startNanos;
   }
 }

@@ -67,6 +67,10 @@ public final class Cut {
   /** Whether a statement on this cut could tell if it has a part of such a transaction. */
   boolean orders(WriteSet writes, TableSet remoteTables) {
     return writes.getUnion().tables().intersects(request.tables())
-        && (request.holdsAllCommits() || remoteTables.intersects(request.tables()));
+        && (holdsNewCommits() || remoteTables.intersects(request.tables()));
+  }
+
+  boolean holdsNewCommits() {
+    return request.holdsAllCommits() || request.ordersAllCommits();
   }
 }

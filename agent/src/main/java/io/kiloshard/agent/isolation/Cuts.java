@@ -96,7 +96,7 @@ final class Cuts {
         ? RELEASED
         : CompletableFuture.allOf(
             holdingCuts.stream()
-                .filter(cut -> cut.request.holdsAllCommits())
+                .filter(Cut::holdsNewCommits)
                 .filter(cut -> cut.request.tables().intersects(tables))
                 .map(cut -> cut.holdEnd)
                 .toArray(CompletableFuture<?>[]::new));

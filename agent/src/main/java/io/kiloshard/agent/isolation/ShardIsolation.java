@@ -107,6 +107,11 @@ public final class ShardIsolation {
     return history.measureQuietNanos(read, scope);
   }
 
+  /** Returns {@link Completed#commitAgeNanos} for a read of the current state that ends now. */
+  public long measureCommitAgeNanos(Footprint read) {
+    return history.measureCommitAgeNanos(read);
+  }
+
   /** Returns {@link Completed#quietNanos} for a read on a cut that was kept by holding commits. */
   public long getNanosSinceUnknownCommits() {
     return history.getNanosSinceUnknownCommits();
@@ -119,7 +124,7 @@ public final class ShardIsolation {
 
   /** Registers a commit on this shard alone, which must pass {@link #awaitCommitStart} next. */
   public Commit beginLocalCommit(Footprint written) {
-    return history.beginCommit(written, TableSet.EMPTY, BucketSet.EMPTY);
+    return history.beginCommit(written, TableSet.EMPTY, BucketSet.EMPTY, history.getTime());
   }
 
   /** Completes when no cut holds a new commit or PREPARE that wrote {@code tables}. */
@@ -134,6 +139,7 @@ public final class ShardIsolation {
   public CompletableFuture<Fence> beginPrepare(End request, WriteSet writes) {
     PreparedName name = request.getPreparedName();
     writes.remoteBuckets = request.remoteBuckets();
+    writes.commitStartTime = history.getTime();
     return awaitCommitStart(writes.getUnion().tables())
         .thenCompose(
             _ -> {
@@ -161,7 +167,11 @@ public final class ShardIsolation {
       clock = Math.max(clock, timestamp);
       // From now on every statement waits for all parts, so the commit's own duration is harmless.
       history
-          .beginCommit(fence.writes.getUnion(), fence.remoteTables, fence.writes.remoteBuckets)
+          .beginCommit(
+              fence.writes.getUnion(),
+              fence.remoteTables,
+              fence.writes.remoteBuckets,
+              fence.writes.commitStartTime)
           .finish();
       fence.recordDecision(timestamp);
       if (fence.getName().isOneRound()) {
@@ -184,6 +194,7 @@ public final class ShardIsolation {
    */
   public CompletableFuture<ShardReply> commitDecision(
       End request, WriteSet writes, Supplier<CompletableFuture<ShardReply>> commit) {
+    writes.commitStartTime = history.getTime();
     return awaitCommitStart(writes.getUnion().tables())
         .thenCompose(
             _ -> {
@@ -327,7 +338,11 @@ public final class ShardIsolation {
     decision.isSent = true;
     Commit entry =
         history.beginCommit(
-            decision.writes.getUnion(), decision.remoteTables, decision.writes.remoteBuckets);
+            decision.writes.getUnion(),
+            decision.remoteTables,
+            decision.writes.remoteBuckets,
+            decision.writes.commitStartTime);
+    entry.setMayBeVisible(true);
     return commit
         .get()
         .thenApply(

@@ -19,6 +19,9 @@ public final class WriteSet {
   /** The buckets that the transaction has written on its other shards. */
   BucketSet remoteBuckets = BucketSet.ALL;
 
+  /** The time in the {@link CommitHistory} at which the shard was asked to prepare or to decide. */
+  long commitStartTime;
+
   public void addRows(Footprint footprint) {
     addLockedRows(footprint);
     if (footprints.size() == MAX_FOOTPRINT_COUNT) {

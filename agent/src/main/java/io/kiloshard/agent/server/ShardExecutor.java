@@ -40,6 +40,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.DeferrableTables;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.ShardCall;
@@ -433,6 +434,9 @@ public final class ShardExecutor {
     } else if (statement.mayWrite()) {
       Footprint written = statement.getWrittenFootprint();
       statement.batchedCommit = shard.isolation().beginLocalCommit(written);
+      if (statement.profile.statement.effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS)) {
+        statement.batchedCommit.deferStartUntilEnd();
+      }
       statement.runAfter(
           shard.isolation().awaitCommitStart(written.tables()),
           () -> batchQueues.addStatement(statement));

@@ -171,6 +171,7 @@ public abstract class TransactionPart {
     return table
         .isolation
         .awaitCommitStart(writes.getUnion().tables())
+        .thenRun(() -> commit.setMayBeVisible(true))
         .thenCompose(_ -> sendCommit(null))
         .whenComplete((_, _) -> commit.finish());
   }

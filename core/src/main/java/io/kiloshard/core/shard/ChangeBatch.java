@@ -31,9 +31,17 @@ public record ChangeBatch(
   /** A committed change that affects a subscriber's cached rows. */
   public sealed interface Change {}
 
-  /** Without {@code row}, the buckets must be queried again for the partition. */
+  /**
+   * Without {@code row}, the buckets must be queried again for the partition.
+   *
+   * @param commitAgeNanos a lower bound of the time since the commit began
+   */
   public record PartitionChange(
-      int shardId, BucketSet buckets, long partitionHash, @Nullable WrittenRow row)
+      int shardId,
+      BucketSet buckets,
+      long partitionHash,
+      @Nullable WrittenRow row,
+      long commitAgeNanos)
       implements Change {}
 
   /** Any row of the table in the buckets may have changed. */

@@ -1,10 +1,12 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.routing.BucketSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a call one of several that must together see every transaction whole. Its reply has {@link
- * ShardReply.Completed#quietNanos}.
+ * Makes a call one of several that must together see every transaction whole, and commits in their
+ * order. Its reply has {@link ShardReply.Completed#quietNanos} and {@link
+ * ShardReply.Completed#commitAgeNanos}.
  *
  * @param tables all that the client's statement has read so far, with this call
  * @param earlierTables those that its other steps read, possibly on the same shard
@@ -12,9 +14,15 @@ import io.kiloshard.core.routing.BucketSet;
  * @param isLastStep whether the shard may release the commits that the cut holds as soon as this
  *     call has its snapshot
  * @param buckets those in which the statement has read so far, with this call
+ * @param partitionHash null unless the call selects only rows of that partition of one table
  */
 public record ReadScope(
-    TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep, BucketSet buckets) {
+    TableSet tables,
+    TableSet earlierTables,
+    long cutId,
+    boolean isLastStep,
+    BucketSet buckets,
+    @Nullable Long partitionHash) {
   /** Asks for the time since the last commit of any transaction that wrote the call's rows. */
   public static final ReadScope ALL_COMMITS = new ReadScope(TableSet.ALL, TableSet.ALL, 0, false);
 
@@ -22,7 +30,20 @@ public record ReadScope(
   private static final int CLOCK_RATE_TOLERANCE_DIVISOR = 10;
 
   public ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep) {
-    this(tables, earlierTables, cutId, isLastStep, BucketSet.ALL);
+    this(tables, earlierTables, cutId, isLastStep, BucketSet.ALL, null);
+  }
+
+  /** Asks only for the commit age of a query of a page. */
+  public static ReadScope ofPage(@Nullable Long partitionHash) {
+    return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, partitionHash);
+  }
+
+  /**
+   * Returns the latest time of an event whose age another host had measured before {@code
+   * nowNanos}.
+   */
+  public static long computeEventNanos(long ageNanos, long nowNanos) {
+    return nowNanos - (ageNanos - ageNanos / CLOCK_RATE_TOLERANCE_DIVISOR);
   }
 
   /**

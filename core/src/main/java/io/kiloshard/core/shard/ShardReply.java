@@ -11,6 +11,8 @@ import java.util.Set;
 
 /** An agent's reply to a {@link ShardRequest}. */
 public sealed interface ShardReply {
+  /** The commit age of a reply that needs no validation against the order of commits. */
+  long NO_COMMIT = Long.MAX_VALUE;
 
   /**
    * Whether the request may have been applied. 08P01 is a shard's rejection of a malformed Bind.
@@ -39,6 +41,8 @@ public sealed interface ShardReply {
    *     timestamp from a decision shard
    * @param quietNanos for a request with a {@link ReadScope}, the time since the last commit that
    *     the statement could see only partly
+   * @param commitAgeNanos for a request with a {@link ReadScope}, the time since the start of the
+   *     newest commit that the call may have seen, or {@link #NO_COMMIT}
    */
   record Completed(
       RowBatch rows,
@@ -48,6 +52,7 @@ public sealed interface ShardReply {
       long commitCounter,
       long timestamp,
       long quietNanos,
+      long commitAgeNanos,
       Set<CommitHint> hints)
       implements ShardReply {
     public Completed(
@@ -56,27 +61,72 @@ public sealed interface ShardReply {
         int portalId,
         List<SqlException> notices,
         long commitCounter) {
-      this(rows, commandTag, portalId, notices, commitCounter, 0, 0, Set.of());
+      this(rows, commandTag, portalId, notices, commitCounter, 0, 0, NO_COMMIT, Set.of());
     }
 
     public Completed withRows(RowBatch newRows) {
       return new Completed(
-          newRows, commandTag, 0, notices, commitCounter, timestamp, quietNanos, hints);
+          newRows,
+          commandTag,
+          0,
+          notices,
+          commitCounter,
+          timestamp,
+          quietNanos,
+          commitAgeNanos,
+          hints);
     }
 
     public Completed withHints(Set<CommitHint> newHints) {
       return new Completed(
-          rows, commandTag, portalId, notices, commitCounter, timestamp, quietNanos, newHints);
+          rows,
+          commandTag,
+          portalId,
+          notices,
+          commitCounter,
+          timestamp,
+          quietNanos,
+          commitAgeNanos,
+          newHints);
     }
 
     public Completed withTimestamp(long newTimestamp) {
       return new Completed(
-          rows, commandTag, portalId, notices, commitCounter, newTimestamp, quietNanos, hints);
+          rows,
+          commandTag,
+          portalId,
+          notices,
+          commitCounter,
+          newTimestamp,
+          quietNanos,
+          commitAgeNanos,
+          hints);
     }
 
     public Completed withQuietNanos(long newQuietNanos) {
       return new Completed(
-          rows, commandTag, portalId, notices, commitCounter, timestamp, newQuietNanos, hints);
+          rows,
+          commandTag,
+          portalId,
+          notices,
+          commitCounter,
+          timestamp,
+          newQuietNanos,
+          commitAgeNanos,
+          hints);
+    }
+
+    public Completed withCommitAge(long ageNanos) {
+      return new Completed(
+          rows,
+          commandTag,
+          portalId,
+          notices,
+          commitCounter,
+          timestamp,
+          quietNanos,
+          ageNanos,
+          hints);
     }
 
     public static Completed ofCommand(String commandTag, long commitCounter) {
@@ -93,9 +143,14 @@ public sealed interface ShardReply {
    *     these rows' table on several shards. A page that began earlier may have only some of its
    *     parts
    * @param queriedShardIds the shards that a page from a global index has read, or else empty
+   * @param commitAgeNanos as in {@link Completed}
    */
   record Page(
-      RowBatch rows, int fetchedRowCount, long crossShardAgeNanos, List<Integer> queriedShardIds)
+      RowBatch rows,
+      int fetchedRowCount,
+      long crossShardAgeNanos,
+      List<Integer> queriedShardIds,
+      long commitAgeNanos)
       implements ShardReply {}
 
   /**

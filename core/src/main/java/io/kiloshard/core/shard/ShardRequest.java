@@ -225,6 +225,8 @@ public sealed interface ShardRequest {
    * taken, the shard holds the cross-shard commits that it may have to exclude.
    *
    * @param holdsAllCommits whether it holds every new commit that wrote {@code tables}
+   * @param ordersAllCommits the same, but the cut does not wait for the commits on one shard that
+   *     are in progress. Each read of such a held cut may or may not see them
    * @param exportsSnapshot if false, commits stay held until the cut's statements have their
    *     snapshots
    * @param timeoutMillis after which the shard gives up a cut that still holds commits
@@ -234,6 +236,7 @@ public sealed interface ShardRequest {
       long cutId,
       TableSet tables,
       boolean holdsAllCommits,
+      boolean ordersAllCommits,
       boolean exportsSnapshot,
       int timeoutMillis)
       implements ShardRequest {}

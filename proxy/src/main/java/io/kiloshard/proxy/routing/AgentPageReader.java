@@ -1,9 +1,11 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
@@ -37,6 +39,9 @@ public final class AgentPageReader {
   /** Each lapse of a lease rejects up to two attempts, and an attempt is only one message. */
   private static final int MAX_SHARED_ATTEMPT_COUNT = 6;
 
+  /** After this many attempts that may show commits out of order, the statement starts again. */
+  private static final int MAX_UNORDERED_ATTEMPT_COUNT = 3;
+
   /** The margin for clocks with different rates, as for leases. */
   private static final double CLOCK_RATE_MARGIN = 1.1;
 
@@ -45,7 +50,9 @@ public final class AgentPageReader {
   private final PageCall call;
   private final boolean isShared;
   private final int sourceCount;
+  private final boolean spansShards;
   private long startNanos;
+  private boolean isUnordered;
 
   private BucketSet unavailableBuckets = BucketSet.EMPTY;
   private boolean isRejected;
@@ -57,6 +64,7 @@ public final class AgentPageReader {
     this.dispatcher = dispatcher;
     this.call = call;
     isShared = call.indexLookup() != null || call.lookup() != null && view.sharesPageCache(buckets);
+    spansShards = view.getRouting().assignBuckets(buckets).size() > 1;
     sourceCount = isShared ? 1 : view.getRouting().assignToAgents(buckets).size();
   }
 
@@ -97,6 +105,12 @@ public final class AgentPageReader {
   private CompletableFuture<Optional<RowBatch>> retryAttempt(
       BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber, int probeCount) {
     if (isRetryable && unavailableBuckets.isEmpty()) {
+      if (isUnordered
+          && (attemptNumber >= MAX_UNORDERED_ATTEMPT_COUNT
+              || dispatcher.getValidator().findEarlierOrderCheck() != null)) {
+        // Queries of all shards would meet the same commits, so only a cut can help.
+        throw new ReadConflictException();
+      }
       if (attemptNumber < (isShared ? MAX_SHARED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)) {
         return createNextReader(buckets).runAttempt(buckets, merge, attemptNumber + 1, probeCount);
       }
@@ -178,7 +192,10 @@ public final class AgentPageReader {
     switch (reply) {
       case ShardReply.Page page -> {
         if (page.crossShardAgeNanos() > CLOCK_RATE_MARGIN * (System.nanoTime() - startNanos)) {
-          return page.rows();
+          if (hasOrderedCommits(page)) {
+            return page.rows();
+          }
+          isUnordered = true;
         }
       }
       case ShardReply.PageDeclined(BucketSet buckets) -> {
@@ -197,5 +214,17 @@ public final class AgentPageReader {
     }
     isRejected = true;
     return RowBatch.EMPTY;
+  }
+
+  /** See {@link CommitOrderCheck}. */
+  private boolean hasOrderedCommits(ShardReply.Page page) {
+    ReadValidator validator = dispatcher.getValidator();
+    CommitOrderCheck earlier = validator.findEarlierOrderCheck();
+    boolean isOrdered =
+        earlier != null
+            ? earlier.precedesStart(page.commitAgeNanos())
+            : !spansShards
+                || ReadScope.precedesStart(page.commitAgeNanos(), System.nanoTime() - startNanos);
+    return isOrdered || !validator.canRepeatAttempt();
   }
 }

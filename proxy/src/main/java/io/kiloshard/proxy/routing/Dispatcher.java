@@ -76,6 +76,10 @@ final class Dispatcher {
     return client;
   }
 
+  ReadValidator getValidator() {
+    return statement.reads;
+  }
+
   /** Announces the parts of a scatter, and later those that replace a redirected one. */
   void recordParts(List<Assignment> parts) {
     round.recordParts(parts);
@@ -137,6 +141,8 @@ final class Dispatcher {
   private CompletableFuture<Optional<Result>> executeIn(
       @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
     boolean writes = call.statement().access() != Access.READ;
+    var read = new CommitOrderCheck.Read(shardId, buckets, call.statement().effects());
+    statement.reads.recordRead(round, read);
     return sendExecute(owner, shardId, buckets, call)
         .thenCompose(
             reply ->
@@ -147,7 +153,7 @@ final class Dispatcher {
                     if (writes) {
                       statement.reads.recordWriteResult(round, call.statement(), result);
                     }
-                    yield validateResult(result, completed.quietNanos());
+                    yield validateResult(result, read, completed);
                   }
                   case NotExecuted refusal
                       when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
@@ -250,10 +256,25 @@ final class Dispatcher {
             });
   }
 
-  private CompletableFuture<Optional<Result>> validateResult(Result result, long quietNanos) {
-    if (readScope == null || statement.reads.acceptsReply(round, quietNanos)) {
+  private CompletableFuture<Optional<Result>> validateResult(
+      Result result, CommitOrderCheck.Read read, ShardReply.Completed reply) {
+    if (readScope == null) {
       return CompletableFuture.completedFuture(Optional.of(result));
     }
+    if (!statement.reads.acceptsReply(round, reply.quietNanos())) {
+      return rejectResult(result);
+    }
+    return statement
+        .reads
+        .checkCommitOrder(round, read, reply.commitAgeNanos())
+        .thenCompose(
+            isOrdered ->
+                isOrdered
+                    ? CompletableFuture.completedFuture(Optional.of(result))
+                    : rejectResult(result));
+  }
+
+  private static CompletableFuture<Optional<Result>> rejectResult(Result result) {
     Result.Continuation portal = result.continuation();
     return (portal == null ? CompletableFuture.allOf() : portal.close())
         .thenCompose(_ -> CompletableFuture.failedFuture(new ReadConflictException()));

@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the calls of one attempt at a READ COMMITTED statement see each transaction whole or not at
- * all. They normally read the current state, and are rejected if such a transaction committed
- * meanwhile. A later attempt then reads a cut. See docs/isolation.md.
+ * all, and no commit without the earlier ones. They normally read the current state, and are
+ * rejected if a commit may have prevented that. A later attempt then reads a cut. See
+ * docs/isolation.md.
  */
 final class ReadValidator {
   private static final int MIN_HOLD_MILLIS = 100;
@@ -128,10 +129,28 @@ final class ReadValidator {
   private boolean writesAfterWrite;
   private int savepointIndex = NO_SAVEPOINT;
 
+  /** Null unless a {@link StatementRetry} runs the attempt. */
+  private SessionGateway.@Nullable EffectMark startMark;
+
+  /** Null before the first validated call or page. */
+  private @Nullable CommitOrderCheck order;
+
+  /** Set while the only round is a page, which calls with its key replace. */
+  private @Nullable Object pageKey;
+
+  /** The calls with this key select only rows of {@link #partitionHash}. */
+  private @Nullable Object partitionKey;
+
+  private long partitionHash;
+
   ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
     this.session = session;
     this.plan = plan;
     client = session.getClient();
+  }
+
+  void enableRepetition() {
+    startMark = session.markEffects();
   }
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
@@ -231,6 +250,7 @@ final class ReadValidator {
       return;
     }
     if (isComplete && result.getAffectedRowCount() == 1 && roundCount == 0) {
+      order = null;
       startNanos = System.nanoTime();
     } else {
       addRound(round.key, statement);
@@ -242,10 +262,72 @@ final class ReadValidator {
   boolean admitPage(@Nullable Object key, ShardStatement statement) {
     boolean isFirstStep = earlierTables.isEmpty() && (roundCount == 0 || replacesLastRound(key));
     if (plan == null && isFirstStep) {
+      pageKey = roundCount == 0 ? key : null;
       addRound(key, statement);
+      getOrderCheck().recordPage();
       return true;
     }
     return false;
+  }
+
+  /** Returns the check of the page just admitted, or null if it must agree only with itself. */
+  @Nullable CommitOrderCheck findEarlierOrderCheck() {
+    return roundCount > 1 ? order : null;
+  }
+
+  void restrictToPartition(@Nullable Object key, long hash) {
+    partitionKey = key;
+    partitionHash = hash;
+  }
+
+  /** Must precede each call that {@link #admitCall} has admitted. */
+  void recordRead(Round round, CommitOrderCheck.Read read) {
+    if (round.ownValidator != null) {
+      round.ownValidator.getOrderCheck().recordRead(read);
+    } else if (round.scope != null || round.expectsKeyedRow) {
+      if (round.key.equals(pageKey)) {
+        order = null;
+      }
+      pageKey = null;
+      getOrderCheck().recordRead(read);
+    }
+  }
+
+  /**
+   * Completes with whether the reply to {@code read} shows commits in the order in which they
+   * happened.
+   */
+  CompletableFuture<Boolean> checkCommitOrder(
+      Round round, CommitOrderCheck.Read read, long commitAgeNanos) {
+    CommitOrderCheck check = (round.ownValidator == null ? this : round.ownValidator).order;
+    // After an abandoned cut, every attempt would wait for a row, and then meet newer commits.
+    boolean isExempt =
+        round.scope == null
+            || hasAbandonedCut
+            || !canRepeatAttempt()
+            || round.ownValidator == null
+                && roundCount == 1
+                && round.shardIds.size() <= 1
+                && !round.isRedirected;
+    return isExempt || check == null
+        ? completedFuture(true)
+        : check.checkReply(read, commitAgeNanos);
+  }
+
+  /** Whether a rejection would lead to another attempt, and not to an error. */
+  boolean canRepeatAttempt() {
+    SessionGateway.EffectMark mark = session.markEffects();
+    return startMark != null
+        && (savepointIndex == NO_SAVEPOINT
+            ? mark.equals(startMark)
+            : mark.irreversibleCount() == startMark.irreversibleCount());
+  }
+
+  private CommitOrderCheck getOrderCheck() {
+    if (order == null) {
+      order = new CommitOrderCheck(session);
+    }
+    return order;
   }
 
   /** Whether the reply to a call of {@code round} is consistent with the statement's other ones. */
@@ -274,6 +356,7 @@ final class ReadValidator {
   /** Validates the following rounds as if they began the statement. None may be in progress. */
   void forgetRounds() {
     releaseCut();
+    order = null;
     startNanos = System.nanoTime();
     tables = TableSet.EMPTY;
     earlierTables = TableSet.EMPTY;
@@ -427,6 +510,7 @@ final class ReadValidator {
             || current != null && current.hasSeveralRounds();
     TableSet scopeTables = tables;
     BucketSet scopeBuckets = buckets;
+    Long scopePartitionHash = round.key.equals(partitionKey) ? partitionHash : null;
     TableSet scopeEarlierTables = earlierTables;
     boolean isLastStep =
         current == null || !current.hasSeveralRounds() || writes && current.heldWriteMillis() == 0;
@@ -443,7 +527,13 @@ final class ReadValidator {
             source == null ? completedFuture(0L) : source.thenApply(Cut::getId), (_, id) -> id)
         .thenApply(
             cutId ->
-                new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep, scopeBuckets));
+                new ReadScope(
+                    scopeTables,
+                    scopeEarlierTables,
+                    cutId,
+                    isLastStep,
+                    scopeBuckets,
+                    scopePartitionHash));
   }
 
   private void addRound(@Nullable Object key, ShardStatement statement) {
@@ -474,6 +564,7 @@ final class ReadValidator {
         current.hasSeveralRounds() || round.shardIds.isEmpty()
             ? client.listOwnerShardIds()
             : round.shardIds;
+    client.getView().recordStatementCut();
     boolean isBrief = current.briefHoldMillis() > 0;
     heldShardIds =
         shardIds.stream()
@@ -516,6 +607,12 @@ final class ReadValidator {
   }
 
   private static ReadScope repeatScope(ReadScope scope) {
-    return new ReadScope(scope.tables(), scope.tables(), scope.cutId(), scope.isLastStep());
+    return new ReadScope(
+        scope.tables(),
+        scope.tables(),
+        scope.cutId(),
+        scope.isLastStep(),
+        BucketSet.ALL,
+        scope.partitionHash());
   }
 }

@@ -224,6 +224,11 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public void restrictToPartition(long partitionHash) {
+    getSession().getStatement().reads.restrictToPartition(getReadKey(), partitionHash);
+  }
+
+  @Override
   public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
     return getClient().runPageFallback(read);
   }

@@ -39,6 +39,7 @@ final class StatementRetry<T> {
   private CompletableFuture<T> runAttempt(@Nullable ReadPlan plan) {
     attemptCount++;
     StatementState statement = session.startAttempt(plan);
+    statement.reads.enableRepetition();
     return Futures.callSafely(attempt)
         .handle(
             (result, failure) -> {

@@ -10,8 +10,9 @@ import java.util.Set;
  *
  * @param heldShardIds the shards that keep the cut by holding commits, because the reader's
  *     transaction has begun there and cannot import a snapshot
- * @param holdsAllCommits whether commits on one shard wait too. With exported snapshots, the cut
- *     then also respects the order in real time of independent transactions
+ * @param holdsAllCommits whether the held shards must show the same state to several reads, or the
+ *     cut is a transaction's. New commits on {@code tables} wait for every cut, so that it respects
+ *     their order in real time
  * @param holdMillis how long the reader may need the held shards
  * @param isBrief whether the shards hold commits only to save the cost of snapshots. {@code
  *     holdMillis} then includes the time to take the cut
@@ -41,6 +42,7 @@ public record CutRequest(
         cutId,
         tables,
         holdsAllCommits && (isHeld || heldShardIds.isEmpty()),
+        /* ordersAllCommits= */ true,
         !isHeld,
         (isBrief ? 0 : timeoutMillis) + (isHeld ? holdMillis : 0));
   }

@@ -40,6 +40,7 @@ public final class ClusterView {
   final int proxyLoopCount;
   final int outageWaitPercent;
   final LongAdder pageFallbackCount = new LongAdder();
+  private final LongAdder statementCutCount = new LongAdder();
 
   /** Shorter stalls are common on shared hosts, and must cause no error. */
   final long lostAgentMillis;
@@ -95,6 +96,14 @@ public final class ClusterView {
   /** Returns how many pages the agents have left to this proxy, which then queried every shard. */
   public long getPageFallbackCount() {
     return pageFallbackCount.sum();
+  }
+
+  public void recordStatementCut() {
+    statementCutCount.increment();
+  }
+
+  public long getStatementCutCount() {
+    return statementCutCount.sum();
   }
 
   public Catalog getCatalog() {

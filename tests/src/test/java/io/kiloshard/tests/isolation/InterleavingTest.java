@@ -87,33 +87,33 @@ class InterleavingTest {
     assertThat(queryLong(rival, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(secondKey);
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-later-commit-seen-alone.md")
-  void readSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
-    // A recent cross-shard commit or move makes the read run again, which hides the difference.
-    for (int round = 0; round < 5; round++) {
-      Thread.sleep(1000);
-      checkReadBesideTwoCommits();
-    }
-  }
-
-  private void checkReadBesideTwoCommits() throws Exception {
-    String query =
-        "SELECT sum(balance * CASE id WHEN %d THEN 1 ELSE -1 END) FROM accounts"
-            .formatted(firstKey);
-    assertThat(queryLong(rival, query)).isZero();
-    // The read takes one shard's snapshot, and waits for the table's lock on the other.
-    try (Connection shard = cluster.openShardConnection("shard-1")) {
-      String table = holder.getSchema() + ".accounts";
-      executeSql(shard, "BEGIN", "LOCK " + table);
-      var read = new FutureTask<>(() -> queryLong(rival, query));
-      Thread.startVirtualThread(read);
-      Polling.waitUntil("the read waits", cluster::hasLockWaiter);
+  /** Each statement returns the first account's balance minus the second's. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(a.balance * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM accounts a JOIN savings USING (id)",
+        "SELECT (SELECT balance FROM accounts WHERE id = %1$d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %2$d)",
+        "WITH changed AS (UPDATE savings s SET visits = a.balance FROM accounts a WHERE a.id = s.id RETURNING s.id, s.visits) SELECT sum(visits * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM changed"
+      })
+  void statementSeesNoLaterCommitWithoutTheEarlierOne(String template) throws Exception {
+    String query = template.formatted(firstKey, secondKey);
+    // A recent cross-shard commit or move makes the statement run again, which hides the
+    // difference.
+    for (int round = 0; round < 2; round++) {
       Thread.sleep(500);
-      executeSql(holder, Bank.formatUpdate("accounts", firstKey, 1));
-      executeSql(shard, Bank.formatUpdate(table, secondKey, 1), "COMMIT");
+      // The statement takes one shard's snapshot, and waits for a table's lock on the other.
+      try (Connection shard = cluster.openShardConnection("shard-1")) {
+        executeSql(shard, "BEGIN", "LOCK " + holder.getSchema() + ".savings");
+        var read = new FutureTask<>(() -> queryLong(rival, query));
+        Thread.startVirtualThread(read);
+        Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
+        Thread.sleep(200);
+        executeSql(holder, Bank.formatUpdate("accounts", firstKey, 1));
+        executeSql(holder, Bank.formatUpdate("accounts", secondKey, 1));
+        executeSql(shard, "COMMIT");
 
-      assertThat(read.get()).isNotNegative();
+        assertThat(read.get()).isZero();
+      }
     }
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads pages through one proxy while they change through another, and while buckets move. */
@@ -62,6 +63,25 @@ class PageCacheTest {
         schema) {
       reader.close();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      emptyValue = "",
+      textBlock =
+"""
+''                                   | SELECT * FROM counters WHERE merchant = 1 ORDER BY id LIMIT 20
+''                                   | SELECT * FROM counters WHERE merchant = 1 AND total >= 0 ORDER BY id LIMIT 20
+WITH (global = true)                 | SELECT * FROM counters WHERE merchant = 1 AND total >= 0 ORDER BY id LIMIT 20
+INCLUDE (total) WITH (global = true) | SELECT * FROM counters WHERE merchant = 1 AND total >= 0 ORDER BY id LIMIT 20
+''                                   | SELECT * FROM counters ORDER BY id LIMIT 20
+''                                   | SELECT * FROM counters WHERE merchant = 1 ORDER BY id LIMIT 1000
+''                                   | SELECT * FROM counters WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8) ORDER BY id
+''                                   | SELECT b.total FROM counters a JOIN counters b ON b.id = 9 - a.id ORDER BY b.id
+""")
+  void queryShowsNoCommitWithoutTheEarlierOnes(String indexOptions, String query) throws Exception {
+    OrderedCounters.assertQuerySeesCommitOrder(cluster, indexOptions, query);
   }
 
   @ParameterizedTest

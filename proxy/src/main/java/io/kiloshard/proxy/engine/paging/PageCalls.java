@@ -77,6 +77,14 @@ final class PageCalls {
     return lookup == null ? null : new PageCall(query, parameters, null, lookup);
   }
 
+  /** Returns nothing unless the query selects only rows of one partition. */
+  OptionalLong findPartitionHash(Parameters parameters) {
+    return cacheable == null
+        ? OptionalLong.empty()
+        : hashPartition(
+            cacheable, new BucketResolver(query.statement().parameterTypes(), parameters));
+  }
+
   /** Describes a call that has an index lookup. */
   ScatterPlan.Method describeIndexMethod() {
     CacheablePage.IndexQuery index = requireNonNull(requireNonNull(cacheable).indexQuery());

@@ -115,6 +115,7 @@ final class PageSearch {
   }
 
   private CompletableFuture<Optional<RowBatch>> searchShards(BucketSet buckets) {
+    statements.getPageCalls().findPartitionHash(parameters).ifPresent(gateway::restrictToPartition);
     shardCount = Math.max(gateway.countShards(buckets), 1);
     var window = new Window(buckets, 1.0 / shardCount);
     window.position = shardCount == 1 ? range.offset() : 0;
