@@ -14,8 +14,8 @@ class CommitTimesTest {
 
   @Test
   void ignoresCommitsWhoseOtherPartsAreNotRead() {
-    times.addCommit(10, LOCAL, READ);
-    times.addCommit(20, LOCAL, UNREAD);
+    times.addCommit(0, 10, LOCAL, READ);
+    times.addCommit(0, 20, LOCAL, UNREAD);
 
     assertThat(times.findLastTime(LOCAL, READ)).isEqualTo(10);
     assertThat(times.findLastTime(LOCAL)).isEqualTo(20);
@@ -23,9 +23,9 @@ class CommitTimesTest {
 
   @Test
   void stillReportsCommitsThatWereEvictedOrMerged() {
-    times.addCommit(10, LOCAL, READ);
+    times.addCommit(0, 10, LOCAL, READ);
     for (int index = 0; index < CommitTimes.MAX_RECENT_COUNT; index++) {
-      times.addCommit(20 + index, LOCAL, UNREAD);
+      times.addCommit(0, 20 + index, LOCAL, UNREAD);
     }
     var merged = new CommitTimes();
     merged.addAll(times);
