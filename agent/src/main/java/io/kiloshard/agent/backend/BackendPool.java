@@ -100,7 +100,7 @@ public final class BackendPool {
 
   private static final class Quota {
     final Queue<Waiter> waiters = new ArrayDeque<>();
-    final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
+    final OverloadDetector overloadDetector = OverloadDetector.createForProcess();
     final int limit;
 
     /** The count that {@code limit} applies to. Several quotas may share it. */

@@ -60,7 +60,7 @@ final class StatementBatcher {
   private final SessionSettings settings;
   private final Consumer<PendingStatement> isolatedRunner;
   private final Deque<PendingStatement> queue = new ArrayDeque<>();
-  private final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
+  private final OverloadDetector overloadDetector = OverloadDetector.createForProcess();
   private final Runnable dispatchTask = this::acquireBackend;
 
   /** Concurrent batches write disjoint buckets, so they never wait for each other's rows. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +57,9 @@ public final class ChangedRows {
       }
     }
 
-    String formatCondition(String column) {
-      String membership = column + " IN (" + String.join(",", literals) + ")";
+    String formatCondition(String name, BinaryOperator<String> membershipFormatter) {
+      String column = formatColumn(name);
+      String membership = membershipFormatter.apply(name, String.join(",", literals));
       return !hasNull
           ? membership
           : "(" + column + " IS NULL" + (literals.isEmpty() ? "" : " OR " + membership) + ")";
@@ -103,12 +105,17 @@ public final class ChangedRows {
 
   /** Returns the condition, for the alias {@code t}. */
   public String formatCondition() {
+    return formatCondition((name, literals) -> formatColumn(name) + " IN (" + literals + ")");
+  }
+
+  /** {@code membershipFormatter} compares the named column with comma-separated literals. */
+  public String formatCondition(BinaryOperator<String> membershipFormatter) {
     if (columnNames.isEmpty() || hashes.cardinality() > HASH_MASK / 2) {
       return "true";
     }
     var conditions = new ArrayList<String>();
     valuesByColumn.forEach(
-        (name, list) -> conditions.add(list.formatCondition(formatColumn(name))));
+        (name, list) -> conditions.add(list.formatCondition(name, membershipFormatter)));
     // concat prints values as logical decoding does.
     conditions.add(
         "(('x' || pg_catalog.md5(pg_catalog.convert_to(pg_catalog.concat(%s), 'UTF8')))::bit(32)::int4 & %d) = ANY ('{%s}'::int4[])"

@@ -21,7 +21,7 @@ public final class TransferSettings {
   /** The search path has the equality operators of extension types, which row conditions use. */
   private static final String ADD_EXTENSION_SCHEMAS_SQL =
       """
-      SELECT set_config('search_path', string_agg(name, ',' ORDER BY name) || ',public', false)
+      SELECT set_config('search_path', string_agg(name, ',' ORDER BY name <> 'pg_catalog', name) || ',public', false)
         FROM pg_extension, concat(extnamespace::regnamespace) name;
       """;
 
@@ -43,7 +43,7 @@ public final class TransferSettings {
   }
 
   /** Leaves the objects of clients out of the search path. */
-  static void applySuperuserSettings(Connection connection) throws SQLException {
+  public static void applySuperuserSettings(Connection connection) throws SQLException {
     executeScript(connection, SET_SQL);
   }
 

@@ -37,6 +37,15 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void gracePeriodBeginsWhenCompilationEnds() {
+    var coldDetector = new OverloadDetector(0, now -> now <= 12 * SECOND);
+    for (long now = 0; now <= 20 * SECOND; now += SECOND / 10) {
+      coldDetector.recordCompletion(1000, now);
+      assertThat(coldDetector.isOverloaded(1000, SECOND)).isEqualTo(now > 15 * SECOND);
+    }
+  }
+
+  @Test
   void doesNotRejectDuringOrAfterAStall() {
     assertThat(detector.isOverloaded(1000, 3 * SECOND)).isFalse();
     detector.recordCompletion(1000, 3 * SECOND);

@@ -29,7 +29,7 @@ final class ChangeFollower implements AutoCloseable {
   private static final int MAX_TRY_COUNT = 30;
 
   private static final String PEEK_SQL =
-      ("SELECT lsn::text, data FROM pg_logical_slot_peek_binary_changes("
+      ("SELECT lsn::text, data FROM pg_catalog.pg_logical_slot_peek_binary_changes("
               + "%s, ?::pg_lsn, ?, 'proto_version', '1', 'publication_names', '%s')")
           .formatted(SourceDatabase.SLOT_NAME_SQL, SourceDatabase.OBJECT_NAME);
 
@@ -121,16 +121,17 @@ final class ChangeFollower implements AutoCloseable {
         Queries.queryValue(
             current.decoder,
             String.class,
-            "SELECT pg_logical_emit_message(true, ?, '')::text",
+            "SELECT pg_catalog.pg_logical_emit_message(true, ?, '')::text",
             SourceDatabase.OBJECT_NAME);
     current.decoder.commit();
     Batch batch = decodeChanges(current.decoder, snapshot, endLsn, changeLimit);
-    var conditions = new LinkedHashMap<SourceTable, String>();
-    batch.changedRows.forEach((table, rows) -> conditions.put(table, rows.formatCondition()));
-    for (var entry : conditions.entrySet()) {
+    for (var entry : batch.changedRows.entrySet()) {
+      SourceTable table = entry.getKey();
+      ChangedRows rows = entry.getValue();
       TargetCluster.executeScript(
-          current.writer, "DELETE " + entry.getKey().formatSelection(entry.getValue()));
-      TableCopier.copyRows(current.reader, current.writer, entry.getKey(), entry.getValue());
+          current.writer, "DELETE " + table.formatSelection(rows.formatCondition()));
+      TableCopier.copyRows(
+          current.reader, current.writer, table, rows.formatCondition(table::formatMembership));
     }
     current.writer.commit();
     boolean isComplete = batch.messageCount < changeLimit;
@@ -138,7 +139,7 @@ final class ChangeFollower implements AutoCloseable {
     if (appliedLsn != null) {
       Queries.execute(
           current.decoder,
-          "SELECT pg_replication_slot_advance(" + SourceDatabase.SLOT_NAME_SQL + ", ?::pg_lsn)",
+          "SELECT pg_catalog.pg_replication_slot_advance(" + SourceDatabase.SLOT_NAME_SQL + ", ?::pg_lsn)",
           appliedLsn);
     }
     current.decoder.commit();
@@ -195,14 +196,14 @@ final class ChangeFollower implements AutoCloseable {
         _ -> {
           List<String> identity =
               relation.identity().stream().filter(table.storedColumns()::contains).toList();
-          return new ChangedRows(identity, table.searchableColumns()::contains);
+          return new ChangedRows(identity, table.searchableColumns()::containsKey);
         });
   }
 
   private Connections getConnections() throws SQLException {
     if (connections == null) {
       Connection writer = target.openDataConnection();
-      connections = new Connections(source.openConnection(), source.openConnection(), writer);
+      connections = new Connections(source.openRowConnection(), source.openRowConnection(), writer);
       Queries.execute(connections.decoder, "SET synchronous_commit = local");
       connections.reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       for (Connection connection : List.of(connections.reader, connections.decoder, writer)) {

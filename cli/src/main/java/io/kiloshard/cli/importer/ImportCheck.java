@@ -44,6 +44,7 @@ public final class ImportCheck {
 
   private final ImportPlan plan;
   private final Connection source;
+  private final Connection rowReader;
   private final Connection target;
   private final List<String> problems = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
@@ -56,9 +57,10 @@ public final class ImportCheck {
    */
   public record Report(List<String> problems, List<String> notes) {}
 
-  private ImportCheck(ImportPlan plan, Connection source, Connection target) {
+  private ImportCheck(ImportPlan plan, Connection source, Connection rowReader, Connection target) {
     this.plan = plan;
     this.source = source;
+    this.rowReader = rowReader;
     this.target = target;
   }
 
@@ -66,8 +68,9 @@ public final class ImportCheck {
       ImportPlan plan, SourceDatabase database, TargetCluster cluster, SourcePrivileges privileges)
       throws SQLException {
     try (Connection source = database.openConnection();
+ Connection rowReader = database.openRowConnection();
         Connection target = cluster.openOwnerConnection()) {
-      var check = new ImportCheck(plan, source, target);
+      var check = new ImportCheck(plan, source, rowReader, target);
       for (String sql : SOURCE_QUERIES) {
         check.problems.addAll(Queries.queryColumn(source, String.class, sql));
       }
@@ -152,7 +155,7 @@ public final class ImportCheck {
   }
 
   private boolean hasRow(String selection) throws SQLException {
-    return Queries.queryValue(source, Boolean.class, "SELECT EXISTS (SELECT " + selection + ")");
+    return Queries.queryValue(rowReader, Boolean.class, "SELECT EXISTS (SELECT " + selection + ")");
   }
 
   private void checkLocale() throws SQLException {

@@ -20,7 +20,7 @@ record SourceDatabase(Endpoint endpoint) {
 
   /** Slots belong to the server, so the name has the database's OID. */
   static final String SLOT_NAME_SQL =
-      "(SELECT '%s_' || oid FROM pg_catalog.pg_database WHERE datname = current_database())::name"
+      "(SELECT pg_catalog.concat('%s_', oid) FROM pg_catalog.pg_database WHERE datname = current_database())::name"
           .formatted(OBJECT_NAME);
 
   /** Below the default deadlock timeout, so that the application's transaction never fails. */
@@ -29,10 +29,28 @@ record SourceDatabase(Endpoint endpoint) {
   private static final int MAX_LOCK_TRY_COUNT = 40;
   private static final Set<String> LOCK_SQL_STATES = Set.of("57014", "40P01");
 
+  /** The user may be a superuser, so only built-in objects are in the search path. */
   Connection openConnection() throws SQLException {
+    return openConnection(/* readsRows= */ false);
+  }
+
+  /**
+   * Has {@code public} in its search path, which the planner needs to inline a function of an
+   * index. Each function and operator of its statements must be qualified, or match a built-in one
+   * exactly.
+   */
+  Connection openRowConnection() throws SQLException {
+    return openConnection(/* readsRows= */ true);
+  }
+
+  private Connection openConnection(boolean readsRows) throws SQLException {
     Connection connection = endpoint.openConnection();
     try {
-      TransferSettings.applySettings(connection);
+      if (readsRows) {
+        TransferSettings.applySettings(connection);
+      } else {
+        TransferSettings.applySuperuserSettings(connection);
+      }
       return connection;
     } catch (SQLException e) {
       connection.close();

@@ -71,7 +71,6 @@ record SourcePrivileges(List<UserConfig> users) {
   Map<String, String> readScripts(SourceDatabase database, ImportPlan plan) throws SQLException {
     try (Connection source = database.openConnection();
         PreparedStatement statement = source.prepareStatement(LIST_SQL)) {
-      Queries.execute(source, "SET search_path = pg_catalog");
       statement.setObject(1, users.stream().map(UserConfig::name).toArray(String[]::new));
       statement.setObject(
           2,
@@ -97,7 +96,8 @@ record SourcePrivileges(List<UserConfig> users) {
         source,
         String.class,
         """
-        SELECT format('run GRANT %s ON %s TO %I on the source; the cluster needs that privilege for this user''s writes', privilege, t.oid, rolname)
+        SELECT format('run GRANT %s ON %s TO %I on the source; the cluster needs that privilege for this user''s writes',
+                      privilege, regexp_replace(t.oid::text, '^public[.]', ''), rolname)
           FROM (SELECT ?::regclass) t (oid), pg_roles, LATERAL (
             SELECT 'SELECT' WHERE NOT has_table_privilege(rolname, t.oid, 'SELECT')
                AND (has_any_column_privilege(rolname, t.oid, 'INSERT, UPDATE') OR has_table_privilege(rolname, t.oid, 'DELETE'))

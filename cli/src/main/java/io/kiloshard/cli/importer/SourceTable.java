@@ -8,7 +8,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A table or partition of the source.
@@ -16,7 +20,7 @@ import java.util.Set;
  * @param rootName its own name, unless it is a partition
  * @param storedColumns those that a copy of a row supplies
  * @param values for each stored column, an expression whose text reads back as its value
- * @param searchableColumns those that can be compared with a list of literals
+ * @param searchableColumns the base type of each that can be compared with a list of literals
  * @param hasIdentity whether logical decoding identifies its updated and deleted rows
  */
 record SourceTable(
@@ -25,8 +29,11 @@ record SourceTable(
     boolean isPartitioned,
     List<String> storedColumns,
     List<String> values,
-    Set<String> searchableColumns,
+    Map<String, BaseType> searchableColumns,
     boolean hasIdentity) {
+
+  /** Both names are qualified. */
+  record BaseType(String name, String equalityOperator) {}
 
   private static final String LIST_SQL =
       """
@@ -44,9 +51,18 @@ record SourceTable(
                       coalesce(array_agg('t.' || quote_ident(attname) || CASE WHEN typoutput = 'xml_out'::regproc THEN '::text'
                                               WHEN atttypid = 'xml[]'::regtype THEN '::text[]' ELSE '' END
                                          ORDER BY attnum), '{}'),
-                      coalesce(array_agg(attname::text) FILTER (
-                                 WHERE typcategory IN ('D', 'E', 'I', 'N', 'S') OR atttypid IN ('uuid'::regtype, 'bytea'::regtype)), '{}')
-                 FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                      coalesce(array_agg(ARRAY[attname::text, base.name, base.equality]) FILTER (WHERE base.name IS NOT NULL), '{}')
+                 FROM pg_attribute JOIN pg_type y ON y.oid = atttypid LEFT JOIN LATERAL (
+                        WITH RECURSIVE types (id) AS (VALUES (atttypid) UNION ALL SELECT typbasetype FROM types JOIN pg_type ON oid = id)
+                        SELECT format('%s.%I', b.typnamespace::regnamespace, b.typname), format('OPERATOR(%s.=)', oprnamespace::regnamespace)
+                          FROM types JOIN pg_type b ON b.oid = id AND b.typtype <> 'd'
+                          JOIN pg_opclass ON opcdefault AND opcmethod = (SELECT oid FROM pg_am WHERE amname = 'btree')
+                           AND opcintype = CASE WHEN b.typtype = 'e' THEN 'anyenum'::regtype WHEN b.oid = 'varchar'::regtype THEN 'text'::regtype
+                                                WHEN b.oid = 'cidr'::regtype THEN 'inet'::regtype ELSE b.oid::regtype END
+                          JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype AND amopstrategy = 3
+                          JOIN pg_operator o ON o.oid = amopopr AND oprname = '='
+                         WHERE b.typcategory IN ('D', 'E', 'I', 'N', 'S') OR b.oid IN ('uuid'::regtype, 'bytea'::regtype)
+                      ) base (name, equality) ON true
                 WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '') columns
        WHERE c.relkind IN ('r', 'p') ORDER BY 1, 2
       """;
@@ -65,7 +81,7 @@ record SourceTable(
                   row.getBoolean(5),
                   readStrings(row, 6),
                   readStrings(row, 7),
-                  Set.copyOf(readStrings(row, 8)),
+                  readBaseTypes(row, 8),
                   row.getBoolean(9)));
         }
       }
@@ -78,6 +94,13 @@ record SourceTable(
     return "FROM " + name.toSql() + " t WHERE " + condition;
   }
 
+  /** Names the operator, since a client can define one that matches the column's type better. */
+  String formatMembership(String columnName, String literals) {
+    BaseType type = Objects.requireNonNull(searchableColumns.get(columnName));
+    return "t.%1$s::%2$s %3$s ANY (ARRAY[%4$s]::%2$s[])"
+        .formatted(SqlText.quoteIdentifier(columnName), type.name, type.equalityOperator, literals);
+  }
+
   String formatValues() {
     return String.join(", ", values);
   }
@@ -85,6 +108,13 @@ record SourceTable(
   String formatCopyIn() {
     return "COPY %s %s FROM STDIN"
         .formatted(name.toSql(), SqlText.formatColumnList(storedColumns.stream()));
+  }
+
+  private static Map<String, BaseType> readBaseTypes(ResultSet row, int columnNumber)
+      throws SQLException {
+    return Stream.of((Object[]) row.getArray(columnNumber).getArray())
+        .map(String[].class::cast)
+        .collect(Collectors.toMap(fields -> fields[0], fields -> new BaseType(fields[1], fields[2])));
   }
 
   private static List<String> readStrings(ResultSet row, int columnNumber) throws SQLException {

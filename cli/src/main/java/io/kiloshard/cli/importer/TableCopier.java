@@ -65,7 +65,7 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
         step,
         "",
         connection -> {
-          try (Connection reader = source.openConnection()) {
+          try (Connection reader = source.openRowConnection()) {
             rowCount.addAndGet(copyRows(reader, connection, table, condition));
           }
         });

@@ -18,13 +18,19 @@ final class ConcurrencyLimiter {
   private static final int MIN_SLOW_SAMPLE_COUNT = 3;
 
   /** Until a JVM has compiled the request path, a backlog says little about its capacity. */
-  private static final long COLD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long COLD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final long WARM_START_COUNT = 10_000;
 
   private int limit = UNLIMITED;
   private int peakActiveCount;
   private long startCount;
+
+  /** Whether the backlog of the first statements has drained. */
+  private boolean isWarm;
+
+  private boolean hasBeenSlow;
+  private long lastSlowSampleNanos;
   private int slowSampleCount;
   private long firstSlowSampleNanos;
   private boolean hasRejected;
@@ -45,7 +51,12 @@ final class ConcurrencyLimiter {
     if (hasRejected) {
       lastOverloadNanos = nowNanos;
     }
+    isWarm |=
+        startCount >= WARM_START_COUNT
+            && (!hasBeenSlow || nowNanos - delayNanos - lastSlowSampleNanos > INTERVAL_NANOS);
     if (delayNanos > MAX_DELAY_NANOS) {
+      hasBeenSlow = true;
+      lastSlowSampleNanos = nowNanos;
       lowerLimit(delayNanos, nowNanos);
     } else {
       slowSampleCount = 0;
@@ -64,7 +75,7 @@ final class ConcurrencyLimiter {
     if (slowSampleCount++ == 0) {
       firstSlowSampleNanos = nowNanos;
     }
-    long intervalNanos = startCount < WARM_START_COUNT ? COLD_INTERVAL_NANOS : INTERVAL_NANOS;
+    long intervalNanos = isWarm ? INTERVAL_NANOS : COLD_INTERVAL_NANOS;
     if (limit != UNLIMITED
         || (slowSampleCount >= MIN_SLOW_SAMPLE_COUNT
             && nowNanos - firstSlowSampleNanos > intervalNanos)) {

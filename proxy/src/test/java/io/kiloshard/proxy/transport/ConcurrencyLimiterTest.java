@@ -35,6 +35,20 @@ class ConcurrencyLimiterTest {
     assertThat(countRejections(CHEAP, 5)).isZero();
   }
 
+  @Test
+  void letsTheBacklogOfAColdStartDrain() {
+    assertThat(countRejections(EXPENSIVE, 8)).isZero();
+    assertThat(countRejections(Duration.ofNanos(150_000), 12)).isZero();
+    assertThat(countRejections(CHEAP, 5)).isZero();
+
+    assertThat(countRejections(EXPENSIVE, 8)).isPositive();
+  }
+
+  @Test
+  void boundsAnOverloadThatBeginsCold() {
+    assertThat(countRejections(EXPENSIVE, 45)).isPositive();
+  }
+
   private int countRejections(Duration statementCost, int seconds) {
     int rejectionCount = 0;
     long endNanos = nowNanos + Duration.ofSeconds(seconds).toNanos();

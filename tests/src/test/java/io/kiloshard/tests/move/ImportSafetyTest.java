@@ -371,6 +371,40 @@ class ImportSafetyTest {
   }
 
   @Test
+  void callsNoOverloadOfTheSourcesClients() throws Exception {
+    executeSql(
+        source,
+        """
+        CREATE FUNCTION to_regclass(varchar) RETURNS regclass LANGUAGE plpgsql AS 'BEGIN RAISE ''overload''; END';
+        CREATE FUNCTION hashtext(varchar) RETURNS int LANGUAGE plpgsql AS 'BEGIN RAISE ''overload''; END';
+        CREATE FUNCTION pg_logical_emit_message(bool, varchar, text) RETURNS pg_lsn LANGUAGE plpgsql AS 'BEGIN RAISE ''overload''; END';
+        CREATE EXTENSION citext;
+        CREATE TYPE grade AS ENUM ('a', 'b');
+        CREATE DOMAIN short_code AS char(3);
+        CREATE DOMAIN area_code AS short_code;
+        CREATE FUNCTION trim_name(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT btrim($1)';
+        CREATE FUNCTION get_name_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(trim_name($1))';
+        CREATE TABLE members (name varchar(9), email citext, grade grade, area area_code, visit_count int,
+          PRIMARY KEY (name, email, grade, area));
+        INSERT INTO members VALUES ('a', 'A@b', 'a', 'xy', 0), ('b', 'B@c', 'b', 'xyz', 0)
+        """);
+    executeSql(
+        application,
+        """
+        CREATE FUNCTION compare_names(varchar, varchar) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RAISE ''overload''; END';
+        CREATE OPERATOR = (FUNCTION = compare_names, LEFTARG = varchar, RIGHTARG = varchar);
+        CREATE INDEX name_keys ON members (get_name_key(name))
+        """);
+    writePlacement(
+        "skip: [to_regclass, hashtext, pg_logical_emit_message, compare_names, '=', name_keys]");
+    runImport("start");
+    executeSql(source, "UPDATE members SET visit_count = 2");
+    runImport("cutover");
+
+    assertThat(queryLong(target, "SELECT sum(visit_count) FROM members")).isEqualTo(4);
+  }
+
+  @Test
   void startsAgainAfterAnAbort() throws Exception {
     executeSql(source, "CREATE SCHEMA sales", "CREATE TABLE sales.leads (id int PRIMARY KEY)");
     runImport("start");
