@@ -5,8 +5,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
- * Recognizes a queue that stays long although work completes. A burst, a cold JVM or a stalled shard is not
- * overload: those requests should wait, for instance for a failover. See journal/overload.md.
+ * Recognizes a queue that stays long although work completes. A burst, a cold JVM or a stalled
+ * shard is not overload: those requests should wait, for instance for a failover. See
+ * journal/overload.md.
  */
 public final class OverloadDetector {
   private static final int LONG_QUEUE_LENGTH = 256;
@@ -50,8 +51,10 @@ public final class OverloadDetector {
 
   /** Whether to reject a new statement, given how long the oldest queued one has waited. */
   public boolean isOverloaded(int queueLength, long oldestDelayNanos) {
-    if (queueLength < LONG_QUEUE_LENGTH || oldestDelayNanos <= MAX_DELAY_NANOS
- || (lastCompletionNanos - lastRejectionNanos >= GRACE_PERIOD_NANOS && isCompiling.test(lastCompletionNanos))) {
+    if (queueLength < LONG_QUEUE_LENGTH
+        || oldestDelayNanos <= MAX_DELAY_NANOS
+        || (lastCompletionNanos - lastRejectionNanos >= GRACE_PERIOD_NANOS
+            && isCompiling.test(lastCompletionNanos))) {
       lastShortQueueNanos = lastCompletionNanos;
       return false;
     }

@@ -139,7 +139,9 @@ final class ChangeFollower implements AutoCloseable {
     if (appliedLsn != null) {
       Queries.execute(
           current.decoder,
-          "SELECT pg_catalog.pg_replication_slot_advance(" + SourceDatabase.SLOT_NAME_SQL + ", ?::pg_lsn)",
+          "SELECT pg_catalog.pg_replication_slot_advance("
+              + SourceDatabase.SLOT_NAME_SQL
+              + ", ?::pg_lsn)",
           appliedLsn);
     }
     current.decoder.commit();

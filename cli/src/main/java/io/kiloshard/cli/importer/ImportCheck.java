@@ -68,7 +68,7 @@ public final class ImportCheck {
       ImportPlan plan, SourceDatabase database, TargetCluster cluster, SourcePrivileges privileges)
       throws SQLException {
     try (Connection source = database.openConnection();
- Connection rowReader = database.openRowConnection();
+        Connection rowReader = database.openRowConnection();
         Connection target = cluster.openOwnerConnection()) {
       var check = new ImportCheck(plan, source, rowReader, target);
       for (String sql : SOURCE_QUERIES) {

@@ -114,7 +114,8 @@ record SourceTable(
       throws SQLException {
     return Stream.of((Object[]) row.getArray(columnNumber).getArray())
         .map(String[].class::cast)
-        .collect(Collectors.toMap(fields -> fields[0], fields -> new BaseType(fields[1], fields[2])));
+        .collect(
+            Collectors.toMap(fields -> fields[0], fields -> new BaseType(fields[1], fields[2])));
   }
 
   private static List<String> readStrings(ResultSet row, int columnNumber) throws SQLException {

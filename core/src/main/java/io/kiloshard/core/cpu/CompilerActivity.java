@@ -20,7 +20,8 @@ public final class CompilerActivity {
     long elapsedNanos = nowNanos - sampleStartNanos;
     if (elapsedNanos >= SAMPLE_NANOS) {
       long compilationNanos = readCompilationNanos();
-      isBusy = compilationNanos - sampleStartCompilationNanos >= elapsedNanos / 100 * MIN_BUSY_PERCENT;
+      isBusy =
+          compilationNanos - sampleStartCompilationNanos >= elapsedNanos / 100 * MIN_BUSY_PERCENT;
       sampleStartNanos = nowNanos;
       sampleStartCompilationNanos = compilationNanos;
     }
