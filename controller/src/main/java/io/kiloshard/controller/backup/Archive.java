@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -142,20 +143,33 @@ public final class Archive {
   /** Deletes the restore points before the one at {@code timeMillis}, and what only they need. */
   public void deleteBefore(long timeMillis) throws IOException {
     RestorePoint oldest = readPoint(timeMillis);
+    // A point also lacks the shards that are joining, whose files later points need.
+    var removedShardIds = new TreeSet<Integer>();
     for (long pointMillis : listPoints().headSet(timeMillis)) {
+      removedShardIds.addAll(listShardIds(pointMillis));
       Files.delete(getPointFile(pointMillis));
     }
     DurableFiles.syncPath(getPointDirectory());
-    for (int shardId = 0; shardId < oldest.routing().nextShardId(); shardId++) {
-      RestorePoint.Position position = oldest.shards().get(shardId);
-      if (position == null) {
-        DurableFiles.deleteTree(getShardDirectory(shardId));
-        continue;
-      }
+    removedShardIds.removeAll(oldest.shards().keySet());
+    for (int shardId : removedShardIds) {
+      DurableFiles.deleteTree(getShardDirectory(shardId));
+    }
+    for (var entry : oldest.shards().entrySet()) {
+      int shardId = entry.getKey();
+      RestorePoint.Position position = entry.getValue();
       for (long chainMillis : listChains(shardId).headSet(position.chainMillis())) {
         DurableFiles.deleteTree(getChain(shardId, chainMillis).directory());
       }
       getChain(shardId, position.chainMillis()).deleteBefore(position);
+    }
+  }
+
+  /** Returns nothing for a damaged point, which must not prevent its own deletion. */
+  private Set<Integer> listShardIds(long pointMillis) {
+    try {
+      return readPoint(pointMillis).shards().keySet();
+    } catch (IOException e) {
+      return Set.of();
     }
   }
 

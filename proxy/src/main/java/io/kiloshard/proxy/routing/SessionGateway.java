@@ -275,9 +275,9 @@ public final class SessionGateway extends RoutingGateway {
     return ending == null ? CompletableFuture.completedFuture(null) : action.apply(ending);
   }
 
-  /** A savepoint is identified by its index among the open ones. The oldest has index 0. */
-  public void createSavepoint() {
-    requireTransaction().createSavepoint();
+  /** See {@link Transaction#createSavepoint}. */
+  public int createSavepoint() {
+    return requireTransaction().createSavepoint();
   }
 
   public CompletableFuture<Void> releaseSavepoint(int index) {

@@ -34,7 +34,8 @@ public final class TransactionBlock {
       String name,
       TransactionalSettings.Snapshot settings,
       boolean isReadOnly,
-      long sequenceNumber) {}
+      long sequenceNumber,
+ int creationIndex) {}
 
   private final SessionGateway gateway;
   private final TransactionalSettings settings;
@@ -123,7 +124,7 @@ public final class TransactionBlock {
     // the
     // client's ROLLBACK TO.
     portals.rollBackTo(savepoints.getLast().sequenceNumber());
-    return gateway.rollbackToSavepoint(savepoints.size() - 1).handle((_, _) -> null);
+    return gateway.rollbackToSavepoint(savepoints.getLast().creationIndex()).handle((_, _) -> null);
   }
 
   void checkStatementAllowed(StatementText text) {
@@ -343,15 +344,15 @@ public final class TransactionBlock {
           "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
     }
     savepoints.add(
-        new Savepoint(name, settings.takeSnapshot(), isReadOnly, portals.allocateSequenceNumber()));
-    gateway.createSavepoint();
+        new Savepoint(name, settings.takeSnapshot(), isReadOnly, portals.allocateSequenceNumber(), gateway.createSavepoint()));
   }
 
   private CompletableFuture<Void> releaseSavepoint(String name) {
     int index = findSavepoint("RELEASE SAVEPOINT", name);
-    isReadOnly = savepoints.get(index).isReadOnly();
+    Savepoint savepoint = savepoints.get(index);
+    isReadOnly = savepoint.isReadOnly();
     savepoints.subList(index, savepoints.size()).clear();
-    return gateway.releaseSavepoint(index);
+    return gateway.releaseSavepoint(savepoint.creationIndex());
   }
 
   private CompletableFuture<Void> rollBackToSavepoint(String name) {
@@ -361,7 +362,7 @@ public final class TransactionBlock {
     settings.restoreSnapshot(savepoint.settings());
     isReadOnly = savepoint.isReadOnly();
     portals.rollBackTo(savepoint.sequenceNumber());
-    return gateway.rollbackToSavepoint(index).thenRun(() -> state = State.EXPLICIT);
+    return gateway.rollbackToSavepoint(savepoint.creationIndex()).thenRun(() -> state = State.EXPLICIT);
   }
 
   private int findSavepoint(String commandName, String name) {

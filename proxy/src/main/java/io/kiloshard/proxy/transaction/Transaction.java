@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   private static final String READ_ONLY_SETTING = "default_transaction_read_only";
 
-  private record Savepoint(@Nullable Catalog stagedCatalog, long changeCount) {}
+  private record Savepoint(int creationIndex, @Nullable Catalog stagedCatalog, long changeCount) {}
 
   private final ShardClient client;
   private final long sessionId;
@@ -48,6 +48,7 @@ public final class Transaction {
       new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private int createdSavepointCount;
 
   private final EarlyClaims earlyClaims = new EarlyClaims();
 
@@ -394,17 +395,31 @@ public final class Transaction {
     return terminalError;
   }
 
-  /** Returns the savepoint's index. */
+  /**
+   * Returns the savepoint's index among all that this transaction has created. It never names
+   * another savepoint, whichever others are left open or released.
+   */
   public int createSavepoint() {
-    savepoints.add(new Savepoint(stagedCatalog, changeCount));
-    return savepoints.size() - 1;
+    savepoints.add(new Savepoint(createdSavepointCount, stagedCatalog, changeCount));
+    return createdSavepointCount++;
   }
 
-  public CompletableFuture<Void> releaseSavepoint(int index) {
+  public CompletableFuture<Void> releaseSavepoint(int creationIndex) {
+    int index = findSavepoint(creationIndex);
     return truncateSavepoints(Action.RELEASE, index, index);
   }
 
-  public CompletableFuture<Void> rollbackToSavepoint(int index) {
+  private int findSavepoint(int creationIndex) {
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).creationIndex() == creationIndex) {
+        return index;
+      }
+    }
+    throw new IllegalStateException("savepoint " + creationIndex + " is no longer open");
+  }
+
+  public CompletableFuture<Void> rollbackToSavepoint(int creationIndex) {
+    int index = findSavepoint(creationIndex);
     Savepoint savepoint = savepoints.get(index);
     stagedCatalog = savepoint.stagedCatalog();
     // A failed statement can leave requests in flight, and those must be undone too.

@@ -16,7 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.NavigableSet;
+import java.util.concurrent.FutureTask;
+import io.kiloshard.controller.backup.RestorePoint;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +88,51 @@ class RestoreTest {
     assertThat(tryRestore(archive, "second").errorOutput())
         .contains("[3, 4, 5]", "--reuse-id-numbers");
     assertThat(directory.resolve("second")).isEmptyDirectory();
+  }
+
+  @Test
+  void pruneKeepsTheFilesOfAJoiningShard() throws Exception {
+    Path archive = directory.resolve("joining");
+    try (TestCluster cluster =
+            TestCluster.builder()
+                .withShards(1)
+                .withAgents(1)
+                .withProxies(1)
+                .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
+                .start();
+        Connection writer = cluster.openConnection()) {
+      cluster.runCommand("backup", "create", "--to=" + archive);
+      executeSql(writer, "CREATE TABLE countries (id int PRIMARY KEY) WITH (reference = true)");
+      // The join waits for this transaction.
+      executeSql(writer, "BEGIN", "INSERT INTO countries VALUES (1)");
+      var addition = new FutureTask<>(() -> cluster.runCommand("shard", "add"));
+      Thread.startVirtualThread(addition);
+      Polling.waitUntil("a point omits the joining shard", () -> findJoiningPoint(archive) != 0);
+      executeSql(writer, "COMMIT");
+      addition.get();
+      Polling.waitUntil(
+          "a point has the new shard",
+          () -> Archive.open(archive).readPoint(listPoints(archive).last()).shards().size() == 2);
+      cluster.runCommand(
+          "backup",
+          "prune",
+          "--from=" + archive,
+          "--before=" + Instant.ofEpochMilli(findJoiningPoint(archive)));
+    }
+
+    CommandResult restore = tryRestore(archive, "restored");
+    assertThat(restore.exitCode()).as(restore.toString()).isZero();
+  }
+
+  /** Returns 0 if no point was stored during a join. */
+  private static long findJoiningPoint(Path archive) throws IOException {
+    for (long pointMillis : listPoints(archive)) {
+      RestorePoint point = Archive.open(archive).readPoint(pointMillis);
+      if (point.routing().nextShardId() > point.shards().size()) {
+        return pointMillis;
+      }
+    }
+    return 0;
   }
 
   @Test

@@ -44,6 +44,35 @@ class TransactionStateTest {
   }
 
   @Test
+  void rollbackToSavepointKeepsEarlierWritesAfterARepeatedLock() throws Exception {
+    executeSql(rival, "CREATE TABLE state_notes (id int)");
+    var comments =
+        new FutureTask<>(
+            () -> {
+              for (int index = 0; index < 60; index++) {
+                executeSql(rival, "COMMENT ON TABLE state_notes IS 'unrelated'");
+              }
+              executeSql(rival, "DROP TABLE state_notes");
+              return true;
+            });
+    Thread.startVirtualThread(comments);
+    int rowCount = 20;
+    while (!comments.isDone()) {
+      executeSql(
+          connection,
+          "BEGIN",
+          "LOCK TABLE state_seats IN SHARE ROW EXCLUSIVE MODE",
+          "INSERT INTO state_seats VALUES (" + ++rowCount + ")",
+          "SAVEPOINT nested",
+          "ROLLBACK TO nested",
+          "COMMIT");
+    }
+    comments.get();
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM state_seats")).isEqualTo(rowCount);
+  }
+
+  @Test
   void namedPortalHasTheSnapshotOfItsBind() {
     assertThat(readPortalAfterUpdate("SELECT sum(price) FROM state_seats"))
         .singleElement()
