@@ -35,7 +35,7 @@ public final class TransactionBlock {
       TransactionalSettings.Snapshot settings,
       boolean isReadOnly,
       long sequenceNumber,
- int creationIndex) {}
+      int creationIndex) {}
 
   private final SessionGateway gateway;
   private final TransactionalSettings settings;
@@ -344,7 +344,12 @@ public final class TransactionBlock {
           "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
     }
     savepoints.add(
-        new Savepoint(name, settings.takeSnapshot(), isReadOnly, portals.allocateSequenceNumber(), gateway.createSavepoint()));
+        new Savepoint(
+            name,
+            settings.takeSnapshot(),
+            isReadOnly,
+            portals.allocateSequenceNumber(),
+            gateway.createSavepoint()));
   }
 
   private CompletableFuture<Void> releaseSavepoint(String name) {
@@ -362,7 +367,9 @@ public final class TransactionBlock {
     settings.restoreSnapshot(savepoint.settings());
     isReadOnly = savepoint.isReadOnly();
     portals.rollBackTo(savepoint.sequenceNumber());
-    return gateway.rollbackToSavepoint(savepoint.creationIndex()).thenRun(() -> state = State.EXPLICIT);
+    return gateway
+        .rollbackToSavepoint(savepoint.creationIndex())
+        .thenRun(() -> state = State.EXPLICIT);
   }
 
   private int findSavepoint(String commandName, String name) {

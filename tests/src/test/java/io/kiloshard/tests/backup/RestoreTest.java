@@ -5,6 +5,7 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.backup.Archive;
+import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.testing.Polling;
@@ -19,7 +20,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.NavigableSet;
 import java.util.concurrent.FutureTask;
-import io.kiloshard.controller.backup.RestorePoint;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
