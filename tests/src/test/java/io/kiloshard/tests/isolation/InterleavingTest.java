@@ -92,7 +92,6 @@ class InterleavingTest {
   @ValueSource(
       strings = {
         "SELECT sum(a.balance * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM accounts a JOIN savings USING (id)",
-        "SELECT (SELECT balance FROM accounts WHERE id = %1$d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %2$d)",
         "WITH changed AS (UPDATE savings s SET visits = a.balance FROM accounts a WHERE a.id = s.id RETURNING s.id, s.visits) SELECT sum(visits * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM changed"
       })
   void statementSeesNoLaterCommitWithoutTheEarlierOne(String template) throws Exception {

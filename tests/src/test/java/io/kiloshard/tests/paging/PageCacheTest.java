@@ -71,17 +71,15 @@ class PageCacheTest {
       emptyValue = "",
       textBlock =
 """
-''                                   | SELECT * FROM counters WHERE merchant = 1 ORDER BY id LIMIT 20
-''                                   | SELECT * FROM counters WHERE merchant = 1 AND total >= 0 ORDER BY id LIMIT 20
-WITH (global = true)                 | SELECT * FROM counters WHERE merchant = 1 AND total >= 0 ORDER BY id LIMIT 20
-INCLUDE (total) WITH (global = true) | SELECT * FROM counters WHERE merchant = 1 AND total >= 0 ORDER BY id LIMIT 20
-''                                   | SELECT * FROM counters ORDER BY id LIMIT 20
-''                                   | SELECT * FROM counters WHERE merchant = 1 ORDER BY id LIMIT 1000
-''                                   | SELECT * FROM counters WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8) ORDER BY id
-''                                   | SELECT b.total FROM counters a JOIN counters b ON b.id = 9 - a.id ORDER BY b.id
-""")
+''                   | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 20
+          WITH (global = true) | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 20
+          ''                   | SELECT * FROM events ORDER BY id LIMIT 20
+          ''                   | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 1000
+          ''                   | SELECT * FROM events WHERE buyer IN (%d, %d)
+          ''                   | (SELECT * FROM events WHERE buyer = %d LIMIT 5) UNION ALL (SELECT * FROM events WHERE buyer = %d LIMIT 5)
+          """)
   void queryShowsNoCommitWithoutTheEarlierOnes(String indexOptions, String query) throws Exception {
-    OrderedCounters.assertQuerySeesCommitOrder(cluster, indexOptions, query);
+    OrderedInserts.assertQueryShowsBothRows(cluster, indexOptions, query);
   }
 
   @ParameterizedTest
