@@ -60,7 +60,7 @@ final class StatementBatcher {
   private final SessionSettings settings;
   private final Consumer<PendingStatement> isolatedRunner;
   private final Deque<PendingStatement> queue = new ArrayDeque<>();
-  private final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
+  private final OverloadDetector overloadDetector = OverloadDetector.createForProcess();
   private final Runnable dispatchTask = this::acquireBackend;
 
   /** Concurrent batches write disjoint buckets, so they never wait for each other's rows. */
@@ -232,6 +232,7 @@ final class StatementBatcher {
     lastSendNanos = sendNanos;
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
+    batch.setWritesMayBeVisible(true);
     ReplyFence.Commit commit = shard.writes().beginBatch(writtenBuckets);
     shard.restartOnFailure(
         batch
@@ -245,6 +246,8 @@ final class StatementBatcher {
                   busyBuckets =
                       runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);
                   shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+                  // The writes end or return to a queue within this task.
+                  batch.setWritesMayBeVisible(false);
                   List<PendingStatement> groupRetries =
                       batch.finishGroups(outcome, shard.metrics());
                   batch
