@@ -200,8 +200,9 @@ public final class BackendPool {
    * Leases a backend for a transaction that begins with DDL. The backend has compiled no function
    * with a declared type that the DDL could change.
    */
-  public CompletableFuture<Backend> acquireForDdl(Purpose purpose, SessionSettings settings, long sessionId) {
- return addWaiter(purpose, settings, sessionId, routineTypes.hasDeclarations);
+  public CompletableFuture<Backend> acquireForDdl(
+      Purpose purpose, SessionSettings settings, long sessionId) {
+    return addWaiter(purpose, settings, sessionId, routineTypes.hasDeclarations);
   }
 
   /**
@@ -408,7 +409,9 @@ public final class BackendPool {
         int index = findIdleIndex(waiter, quota.equals(quotas[Purpose.REPORT.ordinal()]));
         if (index < 0) {
           if (connectingCount < quota.waiters.size()
-              && (waiter.needsUnused() || hasPathDependentRoutines() && !idleBackends.isEmpty() || !defersGrowth(quota))) {
+              && (waiter.needsUnused()
+                  || hasPathDependentRoutines() && !idleBackends.isEmpty()
+                  || !defersGrowth(quota))) {
             openBackend(waiter.settings().getUser());
           }
           break;
@@ -462,12 +465,12 @@ public final class BackendPool {
   }
 
   /**
-   * Skips backends that define a custom parameter which the session must see as undefined. Only a report gets a backend with
-   * idle priority, and takes no other if it can. Prefers the most recent backend with equal
-   * settings, then the user's least recent one with the most custom parameters.
+   * Skips backends that define a custom parameter which the session must see as undefined. Only a
+   * report gets a backend with idle priority, and takes no other if it can. Prefers the most recent
+   * backend with equal settings, then the user's least recent one with the most custom parameters.
    */
   private int findMatchingIndex(Waiter waiter, boolean isReport, Predicate<Backend> filter) {
- SessionSettings settings = waiter.settings();
+    SessionSettings settings = waiter.settings();
     int sameUserIndex = -1;
     int maxNameCount = 0;
     for (int index = idleBackends.size() - 1; index >= 0; index--) {

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
@@ -19,6 +18,7 @@ import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;

@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import java.util.Objects;
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.WriteRules;
@@ -31,8 +29,10 @@ import io.kiloshard.sql.plan.InsertValuesNode;
 import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.ValuesPlan;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -303,7 +303,8 @@ final class InsertValuesOperator implements Operator {
     var orderedRows = new RowBatch[plan.rows().size()];
     List<Result> shares =
         replies.stream()
-            .map(reply -> recordRows(reply.result(), rows.findRows(reply.buckets()), 0, orderedRows))
+            .map(
+                reply -> recordRows(reply.result(), rows.findRows(reply.buckets()), 0, orderedRows))
             .toList();
     return engine
         .collectRows(Results.concatenate(shares))
@@ -313,7 +314,8 @@ final class InsertValuesOperator implements Operator {
               Arrays.stream(orderedRows)
                   .filter(Objects::nonNull)
                   .forEach(
-                      row -> output.appendRow(row.data(), row.offset(), node.returnedColumnCount()));
+                      row ->
+                          output.appendRow(row.data(), row.offset(), node.returnedColumnCount()));
               return new Result(output.build(), result.commandTag(), null);
             });
   }

@@ -62,7 +62,8 @@ final class ModifyReferenceOperator implements Operator {
         new ShardCall(
             homeStatement,
             parameters.withBinaryColumns(
-                visibleColumnCount, visibleColumnCount + plan.getColumnCount() + (plan.isInQuery() ? 1 : 0)));
+                visibleColumnCount,
+                visibleColumnCount + plan.getColumnCount() + (plan.isInQuery() ? 1 : 0)));
     return tryShareTransaction(context, call)
         .thenCompose(
             shared ->
@@ -142,7 +143,7 @@ final class ModifyReferenceOperator implements Operator {
             session ->
                 !context.isSubstatement()
                     && !plan.isInQuery()
- && table.canShareCommit()
+                    && table.canShareCommit()
                     && !plan.mayUseSequence()
                     && RoutedCall.isReplayable(homeStatement, session.getCatalog()))
         .map(
@@ -160,7 +161,8 @@ final class ModifyReferenceOperator implements Operator {
   private int countQueryRows(Result result) {
     return !plan.isInQuery()
         ? 0
-        : (int) result.rows().decodeRows().stream().filter(row -> row[row.length - 1][0] == 0).count();
+        : (int)
+            result.rows().decodeRows().stream().filter(row -> row[row.length - 1][0] == 0).count();
   }
 
   private Result keepVisibleColumns(Result result) {
@@ -185,7 +187,9 @@ final class ModifyReferenceOperator implements Operator {
         results.stream()
             .flatMap(
                 result ->
-                    result.rows().decodeRows().stream().skip(countQueryRows(result)).gather(
+                    result.rows().decodeRows().stream()
+                        .skip(countQueryRows(result))
+                        .gather(
                             Gatherers.windowFixed(VALUES_PER_STATEMENT / plan.getColumnCount())))
             .map(this::createApplyCall)
             .toList();
@@ -205,7 +209,10 @@ final class ModifyReferenceOperator implements Operator {
   private ShardCall createApplyCall(List<byte[][]> rows) {
     byte[][] values =
         rows.stream()
-            .flatMap(row -> Arrays.stream(row, visibleColumnCount, visibleColumnCount + plan.getColumnCount()))
+            .flatMap(
+                row ->
+                    Arrays.stream(
+                        row, visibleColumnCount, visibleColumnCount + plan.getColumnCount()))
             .toArray(byte[][]::new);
     short[] formats = new short[values.length];
     for (int index = 0; index < formats.length; index++) {

@@ -1,10 +1,8 @@
 package io.kiloshard.proxy.frontend;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
- * Bounds the heap that all connections' messages occupy while they run. Large ones together get only
- * a part of it, so that they never cause the refusal of a smaller one. Thread-safe.
+ * Bounds the heap that all connections' messages occupy while they run. Large ones together get
+ * only a part of it, so that they never cause the refusal of a smaller one. Thread-safe.
  */
 final class MessageBudget {
   private static final int MIN_COUNTED_BYTES = 1 << 20;

@@ -97,7 +97,8 @@ final class MessageInput {
     int type = buffer.getByte(buffer.readerIndex());
     int length = peekLength(1, budget.getMaxMessageBytes());
     long neededBytes = budget.estimateBytes(type, length, buffer.readableBytes() - 1);
-    if (neededBytes > reservedBytes) { if (!budget.tryResize(reservedBytes, neededBytes)) {
+    if (neededBytes > reservedBytes) {
+      if (!budget.tryResize(reservedBytes, neededBytes)) {
         bytesToDiscard = 1 + length;
         SqlException error =
             new SqlException(

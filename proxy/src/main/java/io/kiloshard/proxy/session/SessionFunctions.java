@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.sql.rewrite.UntypedKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -17,6 +16,7 @@ import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.command.SessionCall;
+import io.kiloshard.sql.rewrite.UntypedKeys;
 import io.kiloshard.sql.syntax.Lexer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.kiloshard.sql.analysis;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
@@ -21,8 +19,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,7 +203,8 @@ public final class Block {
                         aggregates.stream()
                             .noneMatch(call -> call.span().contains(reference.getKey())))
                 .map(Map.Entry::getValue))
-        .anyMatch(column -> column != null && column.source == table && !groupable.contains(column));
+        .anyMatch(
+            column -> column != null && column.source == table && !groupable.contains(column));
   }
 
   /**

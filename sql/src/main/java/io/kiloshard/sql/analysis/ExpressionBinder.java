@@ -1,6 +1,5 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.TypeOids;
@@ -12,6 +11,7 @@ import io.kiloshard.sql.syntax.Expression.ColumnReference;
 import io.kiloshard.sql.syntax.Expression.FunctionCall;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.SelectItem;
+import io.kiloshard.sql.syntax.Span;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,10 @@ final class ExpressionBinder {
         bindExpressions(selection.getChildren(), scope);
         // PostgreSQL reads (row).field as a column.
         for (Scope owner = scope; owner != null; owner = owner.parent()) {
-          owner.namespace().sources().forEach(source -> source.rowReferences.remove(selection.operand().span()));
+          owner
+              .namespace()
+              .sources()
+              .forEach(source -> source.rowReferences.remove(selection.operand().span()));
         }
         bindFieldOrCall(
             Objects.toString(selection.field(), ""),

@@ -1,10 +1,11 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.sql.syntax.CommonTable;
+import io.kiloshard.sql.syntax.Query;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import io.kiloshard.core.catalog.Table;
+
 /** Finds the writes of reference tables inside WITH that need no stage of their own. */
 public final class ReferenceEntries {
   private ReferenceEntries() {}
@@ -23,7 +24,7 @@ public final class ReferenceEntries {
             && table.kind() == Table.Kind.REFERENCE
             && !write.hasTrait(Block.Trait.UNKNOWN_OUTPUTS)
             && findEntry(analysis, write).isPresent()
- && !analysis.sql().startsWith("(", analysis.root().getStatement().span().start())
+            && !analysis.sql().startsWith("(", analysis.root().getStatement().span().start())
             && analysis.lockingBlocks().isEmpty()
             && analysis.root().getSubtreeSources().stream().noneMatch(Source::isDistributed)
             && analysis.routineCalls().fitsReferenceWrite()

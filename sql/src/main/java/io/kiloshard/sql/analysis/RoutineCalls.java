@@ -146,7 +146,8 @@ public final class RoutineCalls {
 
   /** The statement runs in the home bucket. */
   public void checkReferenceWrite(Table table) {
-    refuseCall(RoutineCalls::exceedsReferenceWrite, "in a write to reference table " + table.name());
+    refuseCall(
+        RoutineCalls::exceedsReferenceWrite, "in a write to reference table " + table.name());
   }
 
   /** Tests whether {@link #checkReferenceWrite} would pass. */

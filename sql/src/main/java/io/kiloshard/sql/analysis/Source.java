@@ -1,6 +1,5 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.syntax.Span;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Column;
@@ -12,6 +11,7 @@ import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.Span;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -1,17 +1,7 @@
 package io.kiloshard.sql.plan;
 
-import io.kiloshard.sql.analysis.ReferenceEntries;
-import io.kiloshard.sql.syntax.Span;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import io.kiloshard.sql.syntax.Query;
-import java.util.Optional;
-import io.kiloshard.sql.analysis.Block;
-import io.kiloshard.sql.syntax.Splicer;
-import java.util.function.IntFunction;
-import io.kiloshard.sql.syntax.CommonTable;
-import static java.util.Objects.requireNonNull;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
@@ -19,13 +9,19 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Insert;
-import io.kiloshard.sql.syntax.Modification;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +40,10 @@ public final class ReferenceWritePlan {
   private final String homeSql;
   private final boolean isInQuery;
 
-  /** {@code write} is the outermost block, or the result of {@link ReferenceEntries#findWriteInQuery}. */
+  /**
+   * {@code write} is the outermost block, or the result of {@link
+   * ReferenceEntries#findWriteInQuery}.
+   */
   public ReferenceWritePlan(Analysis analysis, Block write, int visibleColumnCount) {
     table = requireNonNull(write.findWrittenTable());
     isInQuery = write != analysis.root();
@@ -83,8 +82,11 @@ public final class ReferenceWritePlan {
     homeSql = isInQuery ? formatQuery(analysis, write, writeSql, visibleColumnCount) : writeSql;
   }
 
-  /** Returns the client's query, whose rows are followed by those that {@code write} has changed. */
-  private String formatQuery(Analysis analysis, Block write, String writeSql, int visibleColumnCount) {
+  /**
+   * Returns the client's query, whose rows are followed by those that {@code write} has changed.
+   */
+  private String formatQuery(
+      Analysis analysis, Block write, String writeSql, int visibleColumnCount) {
     String sql = analysis.sql();
     Statement query = analysis.root().getStatement();
     CommonTable entry = ReferenceEntries.findEntry(analysis, write).orElseThrow();

@@ -1,10 +1,11 @@
 package io.kiloshard.sql.plan;
 
-import java.util.ArrayList;
-import static java.util.stream.Collectors.joining;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.KeyValue;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

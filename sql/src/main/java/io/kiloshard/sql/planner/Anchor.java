@@ -55,7 +55,9 @@ record Anchor(List<Source> tables) {
         || block.groupsWithinBuckets(tables.getFirst()) && canGroupMovedRows(block);
   }
 
-  /** A table that is sent to the shards has no primary key there, so each column must be grouped. */
+  /**
+   * A table that is sent to the shards has no primary key there, so each column must be grouped.
+   */
   private boolean canGroupMovedRows(Block block) {
     return block.getSources().stream()
         .noneMatch(source -> !coversSource(source) && block.selectsUngroupableColumn(source));
@@ -126,7 +128,7 @@ record Anchor(List<Source> tables) {
     return findCandidates(block).stream()
         .filter(
             anchor -> block.getSelect() == null || block.isPartitionedBy(anchor.tables.getFirst()))
-.filter(anchor -> anchor.canGroupMovedRows(block))
+        .filter(anchor -> anchor.canGroupMovedRows(block))
         .toList();
   }
 

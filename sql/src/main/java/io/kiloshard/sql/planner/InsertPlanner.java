@@ -132,8 +132,8 @@ final class InsertPlanner {
         table,
         values,
         types,
- statement.countColumns(),
- Invalidation.planInvalidation(analysis, statement.description())
+        statement.countColumns(),
+        Invalidation.planInvalidation(analysis, statement.description())
             .withRowTarget(RowTargets.findTarget(analysis, types)),
         cellQueries,
         touchesOnlyOwnKey,

@@ -1,12 +1,10 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.core.catalog.ForeignKey;
-import java.util.Objects;
-import java.util.stream.Stream;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -34,10 +32,12 @@ import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -346,7 +346,8 @@ final class MergePlanner {
                             formatTargetColumns(key.targetColumns()),
                             target,
                             matches,
-                            deleteIndexes, getIdentity().formatJoin(targetQualifier, MATCHES_NAME)))
+                            deleteIndexes,
+                            getIdentity().formatJoin(targetQualifier, MATCHES_NAME)))
                 .formatQuery();
         String names =
             IntStream.range(0, key.columns().size())

@@ -1,8 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.analysis.ReferenceEntries;
-import java.util.Objects;
-import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
@@ -10,7 +7,9 @@ import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
@@ -29,6 +28,7 @@ import io.kiloshard.sql.rewrite.UntypedKeys;
 import io.kiloshard.sql.rewrite.WriteGuard;
 import io.kiloshard.sql.syntax.Insert;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

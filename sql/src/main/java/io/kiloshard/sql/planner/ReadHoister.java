@@ -1,21 +1,20 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.analysis.ReferenceEntries;
-import io.kiloshard.sql.plan.ReferenceWritePlan;
-import io.kiloshard.sql.syntax.FromItem;
-import io.kiloshard.core.catalog.Routine;
-import io.kiloshard.sql.syntax.Expression;
-import io.kiloshard.sql.analysis.RoutineCalls;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.ReferenceEntries;
+import io.kiloshard.sql.analysis.RoutineCalls;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.syntax.CommonTable;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
@@ -25,9 +24,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the reads of a table that a WITH entry changes, those in functions too, into entries before the first write. In
- * PostgreSQL those reads see the table as it was before the statement, so {@link
- * StagedWritePlanner} must run them first.
+ * Moves the reads of a table that a WITH entry changes, those in functions too, into entries before
+ * the first write. In PostgreSQL those reads see the table as it was before the statement, so
+ * {@link StagedWritePlanner} must run them first.
  */
 final class ReadHoister {
   private ReadHoister() {}
@@ -44,7 +43,8 @@ final class ReadHoister {
           : hoistCalls(analysis, dependencies.listDependentCalls());
     }
     List<Source> reads = dependencies.listDependentSources();
-    if (reads.isEmpty() || analysis.hasFeature(Analysis.Feature.AMBIGUOUS_NAMES)
+    if (reads.isEmpty()
+        || analysis.hasFeature(Analysis.Feature.AMBIGUOUS_NAMES)
         || analysis.hasFeature(Analysis.Feature.SHARD_LOCAL_VALUE)
         || !analysis.lockingBlocks().isEmpty()
         || hasWritingCall(analysis)
@@ -68,7 +68,9 @@ final class ReadHoister {
     return insertEntries(analysis, splicer, entries.toString());
   }
 
-  /** Returns the statement with the results of {@code calls}, or null if one of them cannot move. */
+  /**
+   * Returns the statement with the results of {@code calls}, or null if one of them cannot move.
+   */
   private static @Nullable String hoistCalls(Analysis analysis, List<RoutineCalls.Call> calls) {
     if (calls.isEmpty()
         || hasWritingCall(analysis)
@@ -91,7 +93,9 @@ final class ReadHoister {
     return insertEntries(analysis, splicer, entries.toString());
   }
 
-  /** Tests for a call that has one value in the whole statement, and that a subquery can replace. */
+  /**
+   * Tests for a call that has one value in the whole statement, and that a subquery can replace.
+   */
   private static boolean canHoistCall(RoutineCalls.Call call) {
     Routine routine = call.routine();
     return routine.isDeclaredStable()

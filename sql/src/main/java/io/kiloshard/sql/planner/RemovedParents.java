@@ -1,19 +1,21 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.core.catalog.ForeignKey;
-import io.kiloshard.sql.analysis.Analysis;
-import io.kiloshard.core.error.SqlException;
-import java.util.LinkedHashSet;
-import io.kiloshard.core.catalog.Table;
-import java.util.List;
-import io.kiloshard.sql.analysis.WriteReach;
-import io.kiloshard.core.error.SqlState;
-import io.kiloshard.sql.plan.PlanNode;
-import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.sql.analysis.Block;
-import io.kiloshard.core.catalog.SqlText;
-import static java.util.stream.Collectors.joining;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.ForeignKey;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.WriteReach;
+import io.kiloshard.sql.plan.PlanNode;
+import java.util.LinkedHashSet;
+import java.util.List;
+
 /**
  * Fails a statement that writes a child row and then removes its parent. PostgreSQL checks the
  * child's foreign key first, whereas in a later stage the key's action would delete or change the
@@ -29,7 +31,9 @@ final class RemovedParents {
 
   private RemovedParents() {}
 
-  /** Returns the references that {@code write} can add, and whose parents a later write can remove. */
+  /**
+   * Returns the references that {@code write} can add, and whose parents a later write can remove.
+   */
   static List<Reference> listReferences(Analysis analysis, Block write) {
     Catalog catalog = analysis.catalog();
     Table child = requireNonNull(write.findWrittenTable());
@@ -45,7 +49,8 @@ final class RemovedParents {
               write.getSources().getFirst().isPlainInsertTarget()
                   && !child.hasDeferrableConstraints()
                   && analysis.writes().stream()
-                      .noneMatch(other -> WriteReach.findEndPhase(catalog, other).mayChange(parent));
+                      .noneMatch(
+                          other -> WriteReach.findEndPhase(catalog, other).mayChange(parent));
           references.add(new Reference(child, key, parent, isCertainViolation));
         }
       }
@@ -62,7 +67,8 @@ final class RemovedParents {
     String columns =
         reference.key.targetColumns().stream().map(SqlText::quoteIdentifier).collect(joining(", "));
     String lookup =
-        "SELECT %1$s FROM %2$s WHERE (%1$s) IN ".formatted(columns, reference.parent.name().toSql());
+        "SELECT %1$s FROM %2$s WHERE (%1$s) IN "
+            .formatted(columns, reference.parent.name().toSql());
     String parents = stages.addQuery(lookup + childKeys).formatQuery();
     return stages.planRowCheck(parents + " EXCEPT " + lookup + parents, reference::createError);
   }

@@ -1,9 +1,7 @@
 package io.kiloshard.sql.planner;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.plan.TranslateErrorNode;
 import io.kiloshard.core.error.SqlState;
-import java.util.function.Supplier;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.plan.AtomicNode;
@@ -13,9 +11,11 @@ import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.SqlTemplate;
+import io.kiloshard.sql.plan.TranslateErrorNode;
 import io.kiloshard.sql.plan.WithNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Plans a statement as a series of other statements in one transaction, each with its own plan. */
@@ -38,12 +38,15 @@ final class StageBuilder {
                   Intermediate.formatRelation(columns, firstParameterIndex));
     }
 
-    /** Returns the columns from {@code startIndex} to before {@code endIndex} as a result of their own. */
+    /**
+     * Returns the columns from {@code startIndex} to before {@code endIndex} as a result of their
+     * own.
+     */
     Rows selectColumns(int startIndex, int endIndex) {
       return new Rows(columns.subList(startIndex, endIndex), firstParameterIndex + startIndex);
     }
 
-  String formatQuery() {
+    String formatQuery() {
       return formatQuery(columns.size());
     }
   }

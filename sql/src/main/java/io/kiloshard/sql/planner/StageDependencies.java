@@ -72,10 +72,12 @@ final class StageDependencies {
    * Tests whether a function, a trigger or a foreign key action depends on the order of the stages.
    */
   boolean hasIndirectDependency() {
-    return !listDependentCalls().isEmpty() || analysis.writes().stream().anyMatch(
-            write ->
-                listEarlier(endPhases, write.getSources().getFirst().getItem().span())
-                    .anyMatch(WriteReach.findRowPhase(catalog, write)::conflictsWith));
+    return !listDependentCalls().isEmpty()
+        || analysis.writes().stream()
+            .anyMatch(
+                write ->
+                    listEarlier(endPhases, write.getSources().getFirst().getItem().span())
+                        .anyMatch(WriteReach.findRowPhase(catalog, write)::conflictsWith));
   }
 
   /** Returns the calls of functions that can see an earlier stage, or be seen by its triggers. */

@@ -57,7 +57,8 @@ final class StagedWritePlanner {
   }
 
   static boolean canSplit(Analysis analysis) {
-    return hasSeparableEntries(analysis) && !new StageDependencies(analysis).hasIndirectDependency();
+    return hasSeparableEntries(analysis)
+        && !new StageDependencies(analysis).hasIndirectDependency();
   }
 
   /** As {@link #canSplit}, whether or not a function or trigger could notice the stages. */

@@ -105,7 +105,9 @@ public final class ValuesPlanner {
 
         value = new KeyValue.Parameter(nextEvaluatedIndex++);
         cellSql = "$" + nextEvaluatedIndex;
-      } else if (kind == null && isRowConstructor(cell) && cell.containsMatch(this::needsOtherShard)) {
+      } else if (kind == null
+          && isRowConstructor(cell)
+          && cell.containsMatch(this::needsOtherShard)) {
         // Only an assignment converts each field to the type that the column has for it.
         cellSql = evaluateFields(cell);
       } else if (kind != null && value == null || cell.containsMatch(this::needsOtherShard)) {
@@ -153,7 +155,10 @@ public final class ValuesPlanner {
     return ValuesPlan.NumberedRow.of(typedCells, keyIndex);
   }
 
-  /** Returns SQL that has the fields of {@code row}, with parameters for those to be evaluated first. */
+  /**
+   * Returns SQL that has the fields of {@code row}, with parameters for those to be evaluated
+   * first.
+   */
   private String evaluateFields(Expression row) {
     var fields = new StringJoiner(", ", "ROW(", ")");
     for (Expression field : row.getChildren()) {

@@ -57,7 +57,8 @@ public final class UntypedKeys {
         String text = argument.span().getText(sql) + "::pg_catalog.text";
         splicer.replaceSpan(
             call.span(),
-            mayBeTextKey(analysis, call) ? formatCall(text)
+            mayBeTextKey(analysis, call)
+                ? formatCall(text)
                 : "CAST(CASE WHEN %1$s ~ '%2$s' THEN %3$s WHEN %1$s ~ '%4$s' THEN %5$s ELSE %6$s END AS pg_catalog.int4)"
                     .formatted(
                         text,
@@ -75,12 +76,14 @@ public final class UntypedKeys {
   private static boolean mayBeTextKey(Analysis analysis, Expression.FunctionCall call) {
     boolean isForId =
         analysis.root().getItems().stream()
-            .anyMatch(item -> ID_BUCKET_ALIAS.equals(item.alias()) && item.expression().equals(call));
+            .anyMatch(
+                item -> ID_BUCKET_ALIAS.equals(item.alias()) && item.expression().equals(call));
     return analysis.catalog().tables().stream()
         .filter(table -> table.isDistributed() && !table.isInternal())
         .filter(table -> !isForId || table.columns().stream().anyMatch(Column::isIdentity))
         .anyMatch(
-            table -> KeyKind.findForColumn(table, table.getShardKeyColumn().name()) == KeyKind.TEXT);
+            table ->
+                KeyKind.findForColumn(table, table.getShardKeyColumn().name()) == KeyKind.TEXT);
   }
 
   private static String formatCall(String argument) {

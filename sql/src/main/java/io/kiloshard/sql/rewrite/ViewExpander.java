@@ -1,6 +1,5 @@
 package io.kiloshard.sql.rewrite;
 
-import java.util.Map;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
@@ -9,22 +8,20 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Parser;
 import io.kiloshard.sql.syntax.QueryBody;
-import io.kiloshard.sql.syntax.SelectItem;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
@@ -57,7 +54,8 @@ public final class ViewExpander {
       String typedSql = restoreRowTypes(analysis, level);
       if (!typedSql.equals(sql)) {
         analysis =
-            Analysis.analyzeStatement(typedSql, Parser.parseStatement(typedSql), catalog, searchPath);
+            Analysis.analyzeStatement(
+                typedSql, Parser.parseStatement(typedSql), catalog, searchPath);
       }
       views.addAll(level.values());
       level.clear();
@@ -84,9 +82,9 @@ public final class ViewExpander {
       View view = source.getView();
       if (view != null && expandedSpans.add(source.getItem().span())) {
         analysis.checkRowTypeUnused(source);
-        views.put(new Subquery(source.getItem().getVisibleName(), '(' + view.query() + ')'), view.name());
+        views.put(
+            new Subquery(source.getItem().getVisibleName(), '(' + view.query() + ')'), view.name());
         replaceRelation(splicer, source, view.query());
-        
       }
     }
     if (expandedSpans.isEmpty()) {

@@ -1,13 +1,12 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.analysis.ReferenceEntries;
-
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.KeyKind;
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.syntax.Assignment;
 import io.kiloshard.sql.syntax.Expression;

@@ -7,9 +7,9 @@ import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.pgwire.client.FrontendMessages;
 import io.kiloshard.tests.harness.TestCluster;
 import io.netty.buffer.Unpooled;
-import io.kiloshard.pgwire.client.FrontendMessages;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.Connection;

@@ -1,9 +1,7 @@
 package io.kiloshard.tests.query;
 
 import io.kiloshard.tests.harness.MirroredSchema;
-import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
-import java.io.IOException;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;

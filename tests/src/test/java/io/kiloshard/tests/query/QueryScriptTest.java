@@ -19,7 +19,12 @@ class QueryScriptTest {
         "write-visibility",
         "moved-values",
         "divided-inserts",
-        "rejected-statements", "removed-parents", "returning-order", "view-rows", "functions-after-writes", "composite-values"
+        "rejected-statements",
+        "removed-parents",
+        "returning-order",
+        "view-rows",
+        "functions-after-writes",
+        "composite-values"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);

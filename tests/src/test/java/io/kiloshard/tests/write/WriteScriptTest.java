@@ -8,7 +8,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteScriptTest {
   @ParameterizedTest
-  @ValueSource(strings = {"function-writes", "copy-values", "session-settings", "cursor-effects", "copy-freeze"})
+  @ValueSource(
+      strings = {
+        "function-writes",
+        "copy-values",
+        "session-settings",
+        "cursor-effects",
+        "copy-freeze"
+      })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);
   }

@@ -1,16 +1,14 @@
 package io.kiloshard.proxy.engine.copy;
 
-import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.proxy.transport.Futures;
-import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.EmptyInsert;
 import io.kiloshard.proxy.engine.ForeignKeyErrors;
 import io.kiloshard.proxy.engine.PreparedQuery;
@@ -18,6 +16,7 @@ import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.ReferenceCopies;
 import io.kiloshard.proxy.engine.SubstatementContext;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.copy.CopyOptions;
 import java.nio.charset.StandardCharsets;
@@ -64,7 +63,8 @@ record CopyIn(
                 .thenCompose(
                     _ ->
                         table.kind() == Table.Kind.REFERENCE
-                            ? Futures.discardValue(ReferenceCopies.lockCopies(atomicContext.getGateway(), table))
+                            ? Futures.discardValue(
+                                ReferenceCopies.lockCopies(atomicContext.getGateway(), table))
                             : CompletableFuture.allOf())
                 .thenCompose(_ -> new Execution(this, atomicContext).loadInput()));
   }
