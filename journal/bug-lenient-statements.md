@@ -12,12 +12,13 @@ The proxy implements these commands itself, and lacked PostgreSQL's checks.
 | COPY FREEZE | One shard decides, with a COPY FREEZE of no rows. That failed with `25000` until COPY used the unnamed portal |
 | RETURNING beside skipped rows | Each row of VALUES stores its number with `set_config`, and RETURNING reads it. Returning the shard key would not tell two rows of one key apart |
 | A view's whole row | Each reference is cast to the view's type, after the expansion has made the view's columns known |
-| A skipped subquery | An expression over its totals is evaluated inside the outer query, and the select list of EXISTS not at all |
+| A skipped subquery | An expression over its totals is evaluated inside the outer query, and the select list of EXISTS not at all. Shards apply the conditions of HAVING on grouped values. After any other data exception, `RetryInPlaceNode` lets one shard evaluate the whole query over the fetched tables |
 
-**Tests.** `rejected-statements.sql`, `copy-freeze.sql`, `returning-order.sql`, `view-rows.sql`, `moved-values.sql`, `ViewsAndWritableWithTest.wholeRowHasTheTypeOfItsView`.
+**Tests.** `rejected-statements.sql`, `copy-freeze.sql`, `returning-order.sql`, `view-rows.sql`, `skipped-values.sql`, `moved-values.sql`, `ViewsAndWritableWithTest.wholeRowHasTheTypeOfItsView`.
 
 ## Still open
 
 `OpenDifferencesTest` shows it. It changes no stored data.
 
-- A skipped subquery that fails on its own rows still raises the error. Its step runs first, and an error aborts the shard's transaction, so deferring it would need a savepoint around every such step.
+- After a write of the transaction, above READ COMMITTED or in a write, a skipped subquery that fails on its own rows still raises the error. It has aborted the shard's transaction,
+  so a second attempt would need a savepoint around every bounded query. The second attempt also fails for tables beyond `intermediate_result_bytes`.

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.sql.plan.RetryInPlaceNode;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
@@ -108,6 +109,9 @@ final class PlanCompiler {
           new LookupJoinOperator(
               compileBinding(node.driver()), (WithOperator) compileNode(node.join()), node);
       case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
+      case RetryInPlaceNode node ->
+          new RetryInPlaceOperator(
+              compileNode(node.input()), new DeferredOperator(engine, node.inPlace()));
       case MergeNode node -> new MergeOperator(compileNodes(node.actions()));
       case DeferWritesNode node ->
           new DeferWritesOperator(compileNode(node.input()), compileNodes(node.writes()), maxBytes);

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -113,6 +114,24 @@ public record Analysis(
         || routineCalls.getCalls().stream()
             .anyMatch(
                 call -> span.contains(call.expression().span()) && call.routine().isVolatile());
+  }
+
+  /** Tests whether PostgreSQL computes {@code entry} by itself, without its readers' conditions. */
+  public boolean isMaterialized(CommonTable entry) {
+    return switch (entry.materialization()) {
+      case MATERIALIZED -> true;
+      case NOT_MATERIALIZED -> false;
+      case UNSPECIFIED ->
+          root.subtreeSources.stream()
+                  .filter(
+                      source ->
+                          source.subquery != null
+                              && source.subquery.statement.span().equals(entry.body().span()))
+                  .map(source -> source.item.span())
+                  .distinct()
+                  .count()
+              > 1;
+    };
   }
 
   public boolean hasFeature(Feature feature) {

@@ -29,6 +29,8 @@ public final class ColumnNames {
       case Expression.FunctionCall call -> new Name(call.names().getLast(), true);
       case Expression.FieldSelection selection ->
           new Name(Objects.requireNonNullElse(selection.field(), UNNAMED), true);
+      case Expression.Cast(_, Expression.Star star, _, _, _) when !star.qualifier().isEmpty() ->
+          new Name(star.qualifier().getLast(), true);
       case Expression.Cast cast ->
           deriveNameOrElse(
               cast.operand(), cast.typeName().substring(cast.typeName().lastIndexOf('.') + 1));

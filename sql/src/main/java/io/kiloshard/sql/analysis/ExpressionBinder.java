@@ -51,12 +51,7 @@ final class ExpressionBinder {
       case Expression.FieldSelection selection -> {
         bindExpressions(selection.getChildren(), scope);
         // PostgreSQL reads (row).field as a column.
-        for (Scope owner = scope; owner != null; owner = owner.parent()) {
-          owner
-              .namespace()
-              .sources()
-              .forEach(source -> source.rowReferences.remove(selection.operand().span()));
-        }
+        removeRowReference(selection.operand(), scope);
         bindFieldOrCall(
             Objects.toString(selection.field(), ""),
             selection,
@@ -128,7 +123,9 @@ final class ExpressionBinder {
     int outerReferenceCount = block.outerReferenceCount;
     bindExpressions(call.getChildren(), scope);
     for (Expression argument : call.arguments()) {
-      if (argument instanceof Expression.Star star && !star.qualifier().isEmpty()) {
+      if (call.getName().equals("grouping")) {
+        removeRowReference(argument, scope);
+      } else if (argument instanceof Expression.Star star && !star.qualifier().isEmpty()) {
         addRowReference(star.span(), star.qualifier(), scope);
       }
     }
@@ -284,6 +281,12 @@ final class ExpressionBinder {
     findOwner(qualifier, scope).namespace().sources().stream()
         .filter(source -> qualifier.equals(List.of(source.item.getVisibleName())))
         .forEach(source -> source.rowReferences.add(span));
+  }
+
+  private static void removeRowReference(Expression expression, Scope scope) {
+    for (Scope owner = scope; owner != null; owner = owner.parent()) {
+      owner.namespace().sources().forEach(source -> source.rowReferences.remove(expression.span()));
+    }
   }
 
   private static void bindWholeRow(List<String> qualifier, Scope scope) {

@@ -30,6 +30,7 @@ public sealed interface PlanNode
         ModifyNode,
         ModifyReferenceNode,
         ResolveTimesNode,
+ RetryInPlaceNode,
         RouteNode,
         RowSourceNode,
         SelectParametersNode,

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.plan.RetryInPlaceNode;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Table;
@@ -143,7 +144,22 @@ final class DistributedPlanner {
                         .createTree(plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
-    return needsTransaction(plans.getFirst()) ? new AtomicNode(root) : root;
+    if (needsTransaction(plans.getFirst())) {
+      return new AtomicNode(root);
+    }
+    return plans.getFirst().intermediates().isEmpty()
+            || Routing.analyzeRouting(analysis).access() != Access.READ
+        ? root
+        : new RetryInPlaceNode(
+            root,
+            retryContext -> new DistributedPlanner(analysis, description, retryContext).planInPlace());
+  }
+
+  private PlanNode planInPlace() {
+    QueryPlanner planner = createPlanner(false);
+    planner.keepSubqueriesInPlace();
+    DistributedPlan plan = finishQuery(planner, planner.planOnOneShard(root), null);
+    return new PlanLowering(plan.parameterTypes(), new BitSet(), context).createTree(plan, null);
   }
 
   private static boolean needsTransaction(DistributedPlan plan) {

@@ -35,6 +35,7 @@ final class QueryPlanner {
   private final Map<Block, Intermediate> materializedBlocks = new HashMap<>();
   private final Map<Span, Block> evaluatedCommonTables = new HashMap<>();
   private final Map<Span, Intermediate> functionResults = new HashMap<>();
+  private boolean keepsSubqueriesInPlace;
 
   /**
    * Creates a planner.
@@ -62,6 +63,15 @@ final class QueryPlanner {
 
   TableFetcher getFetcher() {
     return fetcher;
+  }
+
+  /** Makes a step on one shard read the tables of its subqueries, and not their results. */
+  void keepSubqueriesInPlace() {
+    keepsSubqueriesInPlace = true;
+  }
+
+  boolean keepsSubqueriesInPlace() {
+    return keepsSubqueriesInPlace;
   }
 
   boolean isRoot(Block block) {

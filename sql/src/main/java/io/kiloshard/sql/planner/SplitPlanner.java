@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.analysis.Comparison;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -346,7 +347,30 @@ final class SplitPlanner {
   private String renderShardQuery(StepWriter writer) {
     var input = new Span(select.from().getFirst().span().start(), select.whereEnd());
     return formatPartialQuery(
-        index -> columns.get(index).renderer().apply(writer), writer.renderSpan(block, input));
+        index -> columns.get(index).renderer().apply(writer), writer.renderSpan(block, input))
+        + renderGroupFilter(writer);
+  }
+
+  /** PostgreSQL applies a condition on grouped values before it evaluates the aggregates. */
+  private String renderGroupFilter(StepWriter writer) {
+    if (!aggregatesOnShards
+        || select.having() == null
+        || select.hasGroupingSets()
+        || block.getGroupings().isEmpty()
+        || !originalTypeNames.isEmpty()) {
+      return "";
+    }
+    var conditions = new StringJoiner(") AND (", " HAVING (", ")").setEmptyValue("");
+    Comparison.flattenOperands(select.having(), Expression.Operator.AND).stream()
+        .filter(condition -> !condition.containsMatch(SplitPlanner::needsWholeGroup))
+        .forEach(condition -> conditions.add(writer.renderSpan(block, condition.span())));
+    return conditions.toString();
+  }
+
+  private static boolean needsWholeGroup(Expression node) {
+    return node instanceof Expression.Subquery
+        || Functions.isVolatile(node)
+        || node instanceof FunctionCall call && Functions.isAggregate(call);
   }
 
   private String formatPartialQuery(IntFunction<String> columnFormatter, String input) {

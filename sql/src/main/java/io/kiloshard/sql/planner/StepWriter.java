@@ -154,9 +154,17 @@ record StepWriter(
           "a WITH query that refers to an outer query is not supported across shards",
           "Write it as a subquery in FROM.");
     }
+    String query = needsOwnPlan(body) ? renderPlanned(body) : renderBlock(body);
+    // A plain subquery would run again for each row of a correlated reader, and could get a
+    // reader's condition before its own.
+    if (planner.findMaterialized(body) == null
+        && !body.hasTrait(Trait.RECURSIVE)
+        && planner.getAnalysis().isMaterialized(requireNonNull(body.getCommonTable()))) {
+      query = "WITH kiloshard_entry AS MATERIALIZED (" + query + ") TABLE kiloshard_entry";
+    }
     return "(%s) AS %s%s"
         .formatted(
-            needsOwnPlan(body) ? renderPlanned(body) : renderBlock(body),
+            query,
             reference.getQualifier(),
             formatColumnList(reference.getColumns().stream().map(SourceColumn::getName)));
   }
@@ -164,7 +172,8 @@ record StepWriter(
   /** Shards must not each evaluate a subquery that could give them different results. */
   private boolean needsOwnPlan(Block subquery) {
     List<Source> sources = subquery.getSubtreeSources();
-    if (subquery.hasTrait(Trait.CORRELATED)) {
+    if (subquery.hasTrait(Trait.CORRELATED)
+        || planner.keepsSubqueriesInPlace() && !isScatter() && !planner.isMaterialized(subquery)) {
       return false;
     }
     // In place, it would lock rows only on the shards that the outer query needs.

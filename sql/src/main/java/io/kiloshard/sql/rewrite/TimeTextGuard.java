@@ -175,7 +175,7 @@ public final class TimeTextGuard {
         SourceColumn column = block.findColumn(operand);
         if (column == null) {
           // An expression outside a statement has no source that resolves its columns.
-          yield block.getSources().isEmpty();
+          yield block.getSources().isEmpty() && !block.hasTrait(Block.Trait.CORRELATED);
         }
         Column definition = column.findDefinition();
         yield definition == null || !TypeOids.holdsTime(definition.typeOid());

@@ -1,5 +1,9 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.sql.analysis.SourceColumn;
+import java.util.stream.Stream;
+import io.kiloshard.sql.syntax.Expression;
+import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
@@ -110,12 +114,28 @@ public final class ViewExpander {
           source.getItem() instanceof FromItem.DerivedTable table
               ? views.get(new Subquery(table.getVisibleName(), table.querySpan().getText(sql)))
               : null;
+      if (view == null) {
+        continue;
+      }
+      String row = SqlText.quoteIdentifier(source.getItem().getVisibleName()) + ".*";
+      for (Block.Grouping grouping : source.getBlock().getGroupings()) {
+        Expression term = grouping.term().expression();
+        if (term != null
+            && source.getRowReferences().contains(term.span())
+            && replacedSpans.add(grouping.span())) {
+          // The cast reads the columns one by one.
+          splicer.replaceSpan(
+              grouping.span(),
+              Stream.concat(Stream.of(row), source.getColumns().stream().map(SourceColumn::getSql))
+                  .collect(joining(", ", "(", ")")));
+        }
+      }
       for (Span span : source.getRowReferences()) {
-        if (view != null && replacedSpans.add(span)) {
+        if (replacedSpans.add(span)) {
           splicer.replaceSpan(
               span,
               "CASE WHEN pg_catalog.num_nulls(%1$s) = 1 THEN NULL ELSE (%1$s)::%2$s END"
-                  .formatted(span.getText(sql), view.toSql()));
+                  .formatted(row, view.toSql()));
         }
       }
     }

@@ -15,4 +15,12 @@ public record CommonTable(
     List<String> columnNames,
     Statement body,
     Span bodySpan,
-    boolean isRecursive) {}
+    boolean isRecursive,
+    Materialization materialization) {
+  /** What the entry says before its body. */
+  public enum Materialization {
+    UNSPECIFIED,
+    MATERIALIZED,
+    NOT_MATERIALIZED
+  }
+}

@@ -62,8 +62,12 @@ final class StatementParser {
     String name = cursor.expectIdentifier();
     List<String> columnNames = cursor.isAt("(") ? cursor.expectIdentifierList() : List.of();
     cursor.expectTokens("as");
-    cursor.acceptTokens("not");
-    cursor.acceptTokens("materialized");
+    CommonTable.Materialization materialization =
+        cursor.acceptTokens("not", "materialized")
+            ? CommonTable.Materialization.NOT_MATERIALIZED
+            : cursor.acceptTokens("materialized")
+                ? CommonTable.Materialization.MATERIALIZED
+                : CommonTable.Materialization.UNSPECIFIED;
     int bodyStart = parser.getOffset();
     Statement body = parser.parseParenthesized(this::parseStatement);
     if (cursor.isAtAny("search", "cycle")) {
@@ -73,7 +77,7 @@ final class StatementParser {
     }
     Span bodySpan = parser.getSpanFrom(bodyStart);
     return new CommonTable(
-        parser.getSpanFrom(start), name, columnNames, body, bodySpan, isRecursive);
+        parser.getSpanFrom(start), name, columnNames, body, bodySpan, isRecursive, materialization);
   }
 
   private Insert parseInsert(int start, List<CommonTable> with) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.util.PSQLException;
 
 /** The known differences from one PostgreSQL. Each test fails until its difference is removed. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -40,8 +41,9 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(JOURNAL)
-  void skippedSubqueryRaisesNoError() throws SQLException {
+  @ExpectedToFail(value = JOURNAL, withExceptions = PSQLException.class)
+  void skippedSubqueryRaisesNoErrorAfterAWrite() throws SQLException {
+    schema.executeOnBoth("UPDATE orders SET amount = 0");
     schema.assertSameRows(
         "SELECT count(CASE WHEN amount > 0 THEN (SELECT max(100 / amount) FROM orders) END) FROM orders");
   }

@@ -24,7 +24,7 @@ class QueryScriptTest {
         "returning-order",
         "view-rows",
         "functions-after-writes",
-        "composite-values"
+        "composite-values", "skipped-values", "materialized-entries"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);

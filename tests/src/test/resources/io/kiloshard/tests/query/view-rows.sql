@@ -22,3 +22,7 @@ SELECT v FROM all_orders v WHERE buyer_id < 3 UNION SELECT v FROM all_orders v W
 WITH w AS (SELECT v FROM all_orders v) SELECT a.v, b.v FROM w a JOIN w b ON (a.v).buyer_id = (b.v).buyer_id + 7 ORDER BY 1
 INSERT INTO archive SELECT buyer_id, v FROM all_orders v
 SELECT * FROM archive ORDER BY 1
+SELECT (SELECT row_to_json(v)::text) FROM all_orders v ORDER BY buyer_id
+SELECT v, (SELECT row_to_json(v)::text) FROM all_orders v GROUP BY v ORDER BY 1
+SELECT v AS whole, grouping(v), count(*) FROM all_orders v GROUP BY ROLLUP (v) ORDER BY 1
+SELECT (SELECT o::orders) FROM orders o WHERE buyer_id = 1

@@ -1,0 +1,52 @@
+package io.kiloshard.proxy.engine;
+
+import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.SqlException;
+import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+/** Runs a {@link io.kiloshard.sql.plan.RetryInPlaceNode}. */
+record RetryInPlaceOperator(Operator input, DeferredOperator inPlace) implements Operator {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    return input
+        .execute(context, parameters)
+        .exceptionallyCompose(
+            failure ->
+                SqlException.from(failure).getSqlState().startsWith(DATA_EXCEPTION_CLASS)
+                        && hasNoShardTransaction(context.getGateway())
+                    ? executeInPlace(context, parameters, failure)
+                    : failedFuture(failure));
+  }
+
+  @Override
+  public Explanation explain(ExplainContext context, Parameters parameters) {
+    return input.explain(context, parameters);
+  }
+
+  /** The error would have aborted such a transaction. */
+  private static boolean hasNoShardTransaction(ShardGateway gateway) {
+    return gateway.findAutocommitSession().or(gateway::findRestartableSession).isPresent();
+  }
+
+  private CompletableFuture<Result> executeInPlace(
+      QueryContext context, Parameters parameters, Throwable firstFailure) {
+    return inPlace
+        .loadOperator(context)
+        .thenCompose(operator -> operator.execute(context, parameters))
+        .exceptionallyCompose(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              return failedFuture(
+                  error.hasSqlState(SqlState.FEATURE_NOT_SUPPORTED)
+                          || error.hasSqlState(SqlState.PROGRAM_LIMIT_EXCEEDED)
+                      ? firstFailure
+                      : failure);
+            });
+  }
+}
