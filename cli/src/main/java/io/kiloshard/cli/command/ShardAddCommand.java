@@ -106,6 +106,7 @@ final class ShardAddCommand implements Callable<Integer> {
   private List<String> submitShards(AdminJob job)
       throws IOException, SQLException, InterruptedException {
     try (var _ = options.lockTopology()) {
+      MembershipCheck.checkMembers(options.readConfig(), job);
       List<List<ShardNode>> nodeLists = prepareShards(job.getController().getStatus());
       for (List<ShardNode> nodes : nodeLists) {
         checkUninitialized(options.readConfig(), nodes.getFirst());
