@@ -3,6 +3,7 @@ package io.kiloshard.id;
 import io.kiloshard.core.config.ServerNumbers;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.metadata.ClaimedIdNumbers;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.metadata.Versioned;
 import java.io.IOException;
@@ -32,6 +33,7 @@ final class DurableCeilingStore implements CeilingStore {
   }
 
   private final MetadataStore metadata;
+  private final int serverNumber;
   private final String recordPath;
   private final Path dataDirectory;
   private final Path markFile;
@@ -39,6 +41,7 @@ final class DurableCeilingStore implements CeilingStore {
 
   DurableCeilingStore(MetadataStore metadata, int serverNumber, Path dataDirectory) {
     this.metadata = metadata;
+    this.serverNumber = serverNumber;
     this.recordPath = RECORD_PREFIX + serverNumber;
     this.dataDirectory = dataDirectory;
     this.markFile = dataDirectory.resolve(MARK_FILE_NAME);
@@ -78,9 +81,11 @@ final class DurableCeilingStore implements CeilingStore {
 
   @Override
   public boolean replaceCeiling(Ceiling ceiling, int expectedVersion) {
-    return expectedVersion == ABSENT.version()
-        ? metadata.createRecord(recordPath, ceiling)
-        : metadata.replaceRecord(recordPath, ceiling, expectedVersion);
+    if (expectedVersion != ABSENT.version()) {
+      return metadata.replaceRecord(recordPath, ceiling, expectedVersion);
+    }
+    ClaimedIdNumbers.checkUnclaimed(metadata, serverNumber);
+    return metadata.createRecord(recordPath, ceiling);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.metadata.ClaimedIdNumbers;
 import io.kiloshard.metadata.MetadataStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -120,6 +121,8 @@ public final class BackupService {
       }
       try {
         Archive archive = Archive.openForCluster(Path.of(request.directory()), config);
+        ClaimedIdNumbers.storeNumbers(
+ store, request.directory(), archive.getIdNumberClaims().listOtherNumbers(config));
         Optional<RestorePoint> point = archiver.createPoint(archive, requestMillis);
         recordResult(state -> point.map(state::withPoint).orElse(state.withError(null)));
       } catch (IOException e) {

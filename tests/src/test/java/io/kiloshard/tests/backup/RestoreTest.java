@@ -18,6 +18,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.testing.PortBlock;
 import java.util.NavigableSet;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,13 +40,7 @@ class RestoreTest {
 
   @BeforeAll
   static void createArchive() throws Exception {
-    try (TestCluster cluster =
-        TestCluster.builder()
-            .withShards(1)
-            .withAgents(1)
-            .withProxies(1)
-            .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
-            .start()) {
+    try (TestCluster cluster = startCluster()) {
       try (Connection connection = cluster.openConnection()) {
         executeSql(
             connection, "CREATE TABLE buyers (name text)", "INSERT INTO buyers VALUES ('É')");
@@ -93,13 +92,7 @@ class RestoreTest {
   @Test
   void pruneKeepsTheFilesOfAJoiningShard() throws Exception {
     Path archive = directory.resolve("joining");
-    try (TestCluster cluster =
-            TestCluster.builder()
-                .withShards(1)
-                .withAgents(1)
-                .withProxies(1)
-                .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
-                .start();
+    try (TestCluster cluster = startCluster();
         Connection writer = cluster.openConnection()) {
       cluster.runCommand("backup", "create", "--to=" + archive);
       executeSql(writer, "CREATE TABLE countries (id int PRIMARY KEY) WITH (reference = true)");
@@ -151,13 +144,48 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-two-restores-issue-same-ids.md")
+  @ExpectedToFail(value = "journal/bug-two-restores-issue-same-ids.md", withExceptions = AssertionError.class)
   void restoresFromTwoCopiesHaveDifferentIdNumbers() throws Exception {
     tryRestore(copyArchive("archive"), "first");
     CommandResult second = tryRestore(copyArchive("copy"), "second");
 
     assertThat(second.exitCode() != 0 || readFirstIdNumber("first") != readFirstIdNumber("second"))
         .isTrue();
+  }
+
+  @Test
+  void addedIdServerWaitsWhileARestoreHasItsNumber() throws Exception {
+    Path archive = directory.resolve("live");
+    try (PortBlock ports = PortBlock.reserve();
+        TestCluster cluster = startCluster()) {
+      cluster.runCommand("backup", "create", "--to=" + archive);
+      assertThat(tryRestore(archive, "drill").exitCode()).isZero();
+      int pointCount = listPoints(archive).size();
+      Polling.waitUntil("two more points exist", () -> listPoints(archive).size() > pointCount + 1);
+      var nodes = new ArrayList<>(cluster.getConfig().nodes());
+      nodes.add(
+          new NodeConfig("id-server-3", Role.ID_SERVER, "127.0.0.1", null, 0, ports.getPort(0), ports.getPort(1), 0, 0, null, null, false));
+      ConfigFile.writeConfig(cluster.getConfigFile(), cluster.getConfig().withNodes(nodes));
+      cluster.startNode("id-server-3");
+
+      Polling.waitUntil(
+          "the server is refused or ready",
+          () ->
+              cluster.readLog("id-server-3").contains("id-numbers/3-*")
+                  || cluster.isReady("id-server-3"));
+      assertThat(cluster.isReady("id-server-3")).isFalse();
+      DurableFiles.deleteTree(archive.resolve("id-numbers"));
+      cluster.waitUntilReady();
+    }
+  }
+
+  private static TestCluster startCluster() {
+    return TestCluster.builder()
+        .withShards(1)
+        .withAgents(1)
+        .withProxies(1)
+        .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
+        .start();
   }
 
   private int readFirstIdNumber(String name) throws IOException {
