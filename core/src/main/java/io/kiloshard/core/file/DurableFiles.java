@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.UserPrincipal;
+import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
@@ -22,10 +24,19 @@ public final class DurableFiles {
   }
 
   public static void writeAtomically(Path file, byte[] content) throws IOException {
+    writeAtomically(file, content, /* owner= */ null);
+  }
+
+  /** The new file has {@code owner} before it has its name. Null means this process's user. */
+  public static void writeAtomically(Path file, byte[] content, @Nullable UserPrincipal owner)
+      throws IOException {
     Path directory = requireNonNull(file.toAbsolutePath().getParent());
     Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
     try {
       Files.write(temporaryFile, content);
+      if (owner != null) {
+ Files.setOwner(temporaryFile, owner);
+ }
       syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {

@@ -7,7 +7,10 @@ import io.kiloshard.core.file.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.FileSystems;
+import java.nio.file.attribute.UserPrincipal;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -60,16 +63,17 @@ public final class PostgresInstallation {
   /** Makes the account that runs PostgreSQL the owner of {@code path}. */
   public void transferOwnership(Path path) throws IOException {
     if (IS_ROOT) {
-      Files.setOwner(
-          path,
-          path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(account));
+      Files.setOwner(path, lookUpAccount());
     }
+  }
+
+  private UserPrincipal lookUpAccount() throws IOException {
+    return FileSystems.getDefault().getUserPrincipalLookupService().lookupPrincipalByName(account);
   }
 
   /** Atomically writes a file that only the account that runs PostgreSQL can read. */
   public void writePrivateFile(Path file, String content) throws IOException {
-    DurableFiles.writeAtomically(file, content);
-    transferOwnership(file);
+    DurableFiles.writeAtomically(file, content.getBytes(StandardCharsets.UTF_8), IS_ROOT ? lookUpAccount() : null);
   }
 
   /** Runs initdb with SCRAM authentication, UTF8 and the C collation, without fsync. */

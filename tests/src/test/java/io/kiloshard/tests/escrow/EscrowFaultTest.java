@@ -21,11 +21,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Sells a few scarce products while their shard's nodes fail and their buckets move. */
-@Tag("long")
 class EscrowFaultTest {
   private static final int CLIENT_COUNT = 12;
   private static final int PRODUCT_COUNT = 4;

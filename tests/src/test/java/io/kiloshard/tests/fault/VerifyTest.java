@@ -7,6 +7,7 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.TestCluster;
 import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the history checker on a real cluster. */
@@ -45,6 +46,34 @@ class VerifyTest {
               "WRITE_GROUP",
               "READ_VERSIONS",
               "READ_SNAPSHOT");
+    }
+  }
+
+  @Test
+  void keepsPromisesWithStandbysAndResizing() {
+    checkReplicatedCluster(40);
+  }
+
+  @Test
+  @Tag("long")
+  void keepsPromisesWithStandbysForSeveralRounds() {
+    checkReplicatedCluster(180);
+  }
+
+  private static void checkReplicatedCluster(int durationSeconds) {
+    try (TestCluster cluster =
+        TestCluster.builder().withShards(2).withAgents(2).withProxies(2).withStandbys(1).start()) {
+      CommandResult result =
+          cluster.tryCommand(
+              "bench",
+              "verify",
+              "--seed=2",
+              "--duration=" + durationSeconds,
+              "--clients=2",
+              "--faults=kill,stop,pause,old_disk,empty_disk,move,resize,switchover",
+              "--history=target/verify-standby-history.jsonl");
+
+      assertThat(result.exitCode()).as("%s%n%s", result.errorOutput(), result.output()).isZero();
     }
   }
 
