@@ -30,7 +30,8 @@ final class MembershipCheck {
       }
       var missingIds = new TreeSet<Integer>();
       try (Connection connection =
-          SuperuserConnections.openConnection(config, config.createShardNode(primary.get()).address(), TIMEOUT_SECONDS)) {
+          SuperuserConnections.openConnection(
+              config, config.createShardNode(primary.get()).address(), TIMEOUT_SECONDS)) {
         missingIds.addAll(ShardSchema.readCatalog(connection).shardIds());
       } catch (SQLException unreachable) {
         continue;

@@ -33,7 +33,8 @@ final class ShardRemoveCommand implements Callable<Integer> {
         job.getController().sendRequest(RemoveShard.METHOD, new RemoveShard(name));
       } else if (!MembershipCheck.checkMembers(options.readConfig(), job)) {
         throw new IllegalStateException(
-            "no serving shard can confirm that %s has been removed; repeat the command later".formatted(name));
+            "no serving shard can confirm that %s has been removed; repeat the command later"
+                .formatted(name));
       }
       ClusterStatus finalStatus = job.waitUntil(status -> status.findShard(name).isEmpty());
       if (hasLocalNodes) {

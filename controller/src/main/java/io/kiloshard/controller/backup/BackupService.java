@@ -122,7 +122,7 @@ public final class BackupService {
       try {
         Archive archive = Archive.openForCluster(Path.of(request.directory()), config);
         ClaimedIdNumbers.storeNumbers(
- store, request.directory(), archive.getIdNumberClaims().listOtherNumbers(config));
+            store, request.directory(), archive.getIdNumberClaims().listOtherNumbers(config));
         Optional<RestorePoint> point = archiver.createPoint(archive, requestMillis);
         recordResult(state -> point.map(state::withPoint).orElse(state.withError(null)));
       } catch (IOException e) {

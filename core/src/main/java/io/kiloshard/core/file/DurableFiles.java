@@ -10,9 +10,9 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.UserPrincipal;
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** File operations for node state that must survive a power loss. */
 public final class DurableFiles {
@@ -35,8 +35,8 @@ public final class DurableFiles {
     try {
       Files.write(temporaryFile, content);
       if (owner != null) {
- Files.setOwner(temporaryFile, owner);
- }
+        Files.setOwner(temporaryFile, owner);
+      }
       syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {

@@ -8,12 +8,12 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.FileSystems;
-import java.nio.file.attribute.UserPrincipal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -73,7 +73,8 @@ public final class PostgresInstallation {
 
   /** Atomically writes a file that only the account that runs PostgreSQL can read. */
   public void writePrivateFile(Path file, String content) throws IOException {
-    DurableFiles.writeAtomically(file, content.getBytes(StandardCharsets.UTF_8), IS_ROOT ? lookUpAccount() : null);
+    DurableFiles.writeAtomically(
+        file, content.getBytes(StandardCharsets.UTF_8), IS_ROOT ? lookUpAccount() : null);
   }
 
   /** Runs initdb with SCRAM authentication, UTF8 and the C collation, without fsync. */

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.EmptyCluster;
 import io.kiloshard.tests.harness.TestCluster;
@@ -19,10 +23,6 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
-import io.kiloshard.core.file.DurableFiles;
-import io.kiloshard.core.testing.PortBlock;
 import java.util.NavigableSet;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
@@ -144,7 +144,9 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-two-restores-issue-same-ids.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-two-restores-issue-same-ids.md",
+      withExceptions = AssertionError.class)
   void restoresFromTwoCopiesHaveDifferentIdNumbers() throws Exception {
     tryRestore(copyArchive("archive"), "first");
     CommandResult second = tryRestore(copyArchive("copy"), "second");
@@ -164,7 +166,19 @@ class RestoreTest {
       Polling.waitUntil("two more points exist", () -> listPoints(archive).size() > pointCount + 1);
       var nodes = new ArrayList<>(cluster.getConfig().nodes());
       nodes.add(
-          new NodeConfig("id-server-3", Role.ID_SERVER, "127.0.0.1", null, 0, ports.getPort(0), ports.getPort(1), 0, 0, null, null, false));
+          new NodeConfig(
+              "id-server-3",
+              Role.ID_SERVER,
+              "127.0.0.1",
+              null,
+              0,
+              ports.getPort(0),
+              ports.getPort(1),
+              0,
+              0,
+              null,
+              null,
+              false));
       ConfigFile.writeConfig(cluster.getConfigFile(), cluster.getConfig().withNodes(nodes));
       cluster.startNode("id-server-3");
 
