@@ -88,6 +88,7 @@ public final class ImportCheck {
           check.problems.addAll(privileges.listMissingPrivileges(source, table.name()));
         }
       }
+      check.checkHashPartitions();
       check.checkLocale();
       check.checkSchema();
       return new Report(check.problems, check.notes);
@@ -156,6 +157,23 @@ public final class ImportCheck {
 
   private boolean hasRow(String selection) throws SQLException {
     return Queries.queryValue(rowReader, Boolean.class, "SELECT EXISTS (SELECT " + selection + ")");
+  }
+
+  /** PostgreSQL hashes an enum by its OID, so each server chooses other partitions. */
+  private void checkHashPartitions() throws SQLException {
+    for (SourceTable table : plan.tables()) {
+      if (table.isPartitioned()
+          && Queries.queryValue(
+              source,
+              Boolean.class,
+              "SELECT EXISTS (SELECT FROM pg_partitioned_table JOIN pg_opclass c ON c.oid = ANY (partclass)"
+                  + " WHERE partrelid = ?::regclass AND partstrat = 'h' AND opcintype = 'anyenum'::regtype)",
+              table.name().toSql())) {
+        problems.add(
+            "partition table %s by LIST on the source; the hash of an enum differs between servers"
+                .formatted(table.name()));
+      }
+    }
   }
 
   private void checkLocale() throws SQLException {

@@ -38,6 +38,10 @@ public final class Importer {
 
   private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
 
+  private static final String GENERATED_VALUE_HINT =
+      " (if its generated columns hold other values than their expressions give now, UPDATE them"
+          + " to DEFAULT on the source, or keep the values with ALTER COLUMN ... DROP EXPRESSION)";
+
   /** Receives the import's progress. */
   public interface Progress {
     void reportPhase(String description);
@@ -349,14 +353,16 @@ public final class Importer {
       for (SourceTable table : plan.listLeafTables()) {
         String values =
             isUtf8
-                ? table.formatValues()
-                : "pg_catalog.convert_to(ROW(%s)::text, 'UTF8')".formatted(table.formatValues());
+                ? table.formatComparedValues()
+                : "pg_catalog.convert_to(ROW(%s)::text, 'UTF8')".formatted(table.formatComparedValues());
         Future<Checksum> actual =
             executor.submit(
                 () -> Checksum.queryChecksum(reader, values, table.formatSelection("true")));
         Checksum expected = Checksum.queryChecksum(snapshot, values, table.formatSelection("true"));
         if (!actual.get().equals(expected)) {
-          differences.add(actual.get().formatDifference(table.name(), expected));
+          differences.add(
+              actual.get().formatDifference(table.name(), expected)
+                  + (table.generatedValues().isEmpty() ? "" : GENERATED_VALUE_HINT));
         }
         rowCount += expected.rowCount();
       }

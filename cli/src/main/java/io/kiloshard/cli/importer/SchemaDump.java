@@ -60,6 +60,9 @@ record SchemaDump(List<Entry> preData, List<Entry> postData) {
         splitEntries(runDump(source, skippedNames, "--section=pre-data", "--clean", "--if-exists"));
     List<Entry> postData = splitEntries(runDump(source, skippedNames, "--section=post-data"));
     for (String name : skippedNames) {
+      if (isRelation(connection, name)) {
+        continue;
+      }
       // A name without a schema applies to other schemas only if public has no such object.
       boolean isInPublic =
           Stream.concat(preData.stream(), postData.stream())
@@ -75,6 +78,18 @@ record SchemaDump(List<Entry> preData, List<Entry> postData) {
       }
     }
     return new SchemaDump(preData, postData);
+  }
+
+  /** Tests whether pg_dump has omitted the object, so that its namesakes must stay. */
+  private static boolean isRelation(Connection source, String name) throws SQLException {
+    TableName table = PlacementFile.parseName(name);
+    return Queries.queryValue(
+        source,
+        Boolean.class,
+        "SELECT EXISTS (SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
+            + " WHERE nspname = ? AND relname = ? AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S'))",
+        table.schema(),
+        table.name());
   }
 
   Set<TableName> listTableNames() {

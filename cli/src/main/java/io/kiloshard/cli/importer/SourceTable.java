@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param storedColumns those that a copy of a row supplies
  * @param values for each stored column, an expression whose text reads back as its value
  * @param searchableColumns the base type of each that can be compared with a list of literals
+ * @param generatedValues the stored generated columns, which the cluster computes again
  * @param hasIdentity whether logical decoding identifies its updated and deleted rows
  */
 record SourceTable(
@@ -30,6 +31,7 @@ record SourceTable(
     List<String> storedColumns,
     List<String> values,
     Map<String, BaseType> searchableColumns,
+    List<String> generatedValues,
     boolean hasIdentity) {
 
   /** Both names are qualified. */
@@ -38,6 +40,7 @@ record SourceTable(
   private static final String LIST_SQL =
       """
       SELECT n.nspname, c.relname, rn.nspname, r.relname, c.relkind = 'p', columns.*,
+             ARRAY(SELECT 't.' || quote_ident(attname) FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
              c.relreplident = 'f' OR EXISTS (
                SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate
                   AND CASE c.relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END)
@@ -82,7 +85,8 @@ record SourceTable(
                   readStrings(row, 6),
                   readStrings(row, 7),
                   readBaseTypes(row, 8),
-                  row.getBoolean(9)));
+                  readStrings(row, 9),
+ row.getBoolean(10)));
         }
       }
     }
@@ -103,6 +107,10 @@ record SourceTable(
 
   String formatValues() {
     return String.join(", ", values);
+  }
+
+  String formatComparedValues() {
+    return Stream.concat(values.stream(), generatedValues.stream()).collect(Collectors.joining(", "));
   }
 
   String formatCopyIn() {

@@ -405,6 +405,45 @@ class ImportSafetyTest {
   }
 
   @Test
+  void refusesToChangeGeneratedValues() throws Exception {
+    String function = "CREATE OR REPLACE FUNCTION compute_tax(int) RETURNS int IMMUTABLE RETURN $1 * ";
+    executeSql(
+        source,
+        function + 16,
+        "CREATE TABLE bills (net int PRIMARY KEY, tax int GENERATED ALWAYS AS (compute_tax(net)) STORED)",
+        "INSERT INTO bills VALUES (1)",
+        function + 19);
+
+    assertThat(tryImport("start").errorOutput()).contains("public.bills", "DROP EXPRESSION");
+    executeSql(source, "UPDATE bills SET tax = DEFAULT");
+    runImport("cutover");
+    assertThat(queryLong(target, "SELECT tax FROM bills")).isEqualTo(19);
+  }
+
+  @Test
+  void skippedTableLeavesItsNamesakes() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE rank (id int PRIMARY KEY)",
+        "CREATE TABLE players (id int PRIMARY KEY, rank serial)");
+    writePlacement("skip: [public.rank]");
+    runImport("start");
+    runImport("cutover");
+
+    assertThat(queryLong(target, "INSERT INTO players VALUES (1) RETURNING rank")).isOne();
+  }
+
+  @Test
+  void checkNamesHashPartitionsByAnEnum() throws Exception {
+    executeSql(
+        source,
+        "CREATE TYPE region AS ENUM ('north')",
+        "CREATE TABLE stores (region region PRIMARY KEY) PARTITION BY HASH (region)");
+
+    assertThat(tryImport("check").output()).contains("partition table public.stores by LIST");
+  }
+
+  @Test
   void startsAgainAfterAnAbort() throws Exception {
     executeSql(source, "CREATE SCHEMA sales", "CREATE TABLE sales.leads (id int PRIMARY KEY)");
     runImport("start");
