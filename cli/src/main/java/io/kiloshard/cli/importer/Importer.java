@@ -39,8 +39,8 @@ public final class Importer {
   private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
 
   private static final String GENERATED_VALUE_HINT =
-      " (if its generated columns hold other values than their expressions give now, UPDATE them"
-          + " to DEFAULT on the source, or keep the values with ALTER COLUMN ... DROP EXPRESSION)";
+      " (if its generated columns hold other values than their expressions give now, UPDATE their"
+          + " input columns to themselves on the source, or keep the values with ALTER COLUMN ... DROP EXPRESSION)";
 
   /** Receives the import's progress. */
   public interface Progress {

@@ -415,7 +415,7 @@ class ImportSafetyTest {
         function + 19);
 
     assertThat(tryImport("start").errorOutput()).contains("public.bills", "DROP EXPRESSION");
-    executeSql(source, "UPDATE bills SET tax = DEFAULT");
+    executeSql(source, "UPDATE bills SET net = net");
     runImport("cutover");
     assertThat(queryLong(target, "SELECT tax FROM bills")).isEqualTo(19);
   }
