@@ -354,7 +354,8 @@ public final class Importer {
         String values =
             isUtf8
                 ? table.formatComparedValues()
-                : "pg_catalog.convert_to(ROW(%s)::text, 'UTF8')".formatted(table.formatComparedValues());
+                : "pg_catalog.convert_to(ROW(%s)::text, 'UTF8')"
+                    .formatted(table.formatComparedValues());
         Future<Checksum> actual =
             executor.submit(
                 () -> Checksum.queryChecksum(reader, values, table.formatSelection("true")));

@@ -86,7 +86,7 @@ record SourceTable(
                   readStrings(row, 7),
                   readBaseTypes(row, 8),
                   readStrings(row, 9),
- row.getBoolean(10)));
+                  row.getBoolean(10)));
         }
       }
     }
@@ -110,7 +110,8 @@ record SourceTable(
   }
 
   String formatComparedValues() {
-    return Stream.concat(values.stream(), generatedValues.stream()).collect(Collectors.joining(", "));
+    return Stream.concat(values.stream(), generatedValues.stream())
+        .collect(Collectors.joining(", "));
   }
 
   String formatCopyIn() {

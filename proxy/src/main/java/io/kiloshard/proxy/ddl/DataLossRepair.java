@@ -127,7 +127,14 @@ final class DataLossRepair {
 
   private CompletableFuture<Void> repairShard(Catalog catalog, int sourceId, int targetId) {
     return checkSchema(sourceId, targetId)
-        .thenCompose(_ -> OldRowPlacement.checkRows(access, getCatalog(targetId), catalog, routingTable.findShard(targetId).orElseThrow(), routingTable.getBuckets(targetId)))
+        .thenCompose(
+            _ ->
+                OldRowPlacement.checkRows(
+                    access,
+                    getCatalog(targetId),
+                    catalog,
+                    routingTable.findShard(targetId).orElseThrow(),
+                    routingTable.getBuckets(targetId)))
         // This also disables the trigger require_repair, and keeps deletes from cascading.
         .thenCompose(_ -> access.suspendConstraints(targetId))
         .thenCompose(

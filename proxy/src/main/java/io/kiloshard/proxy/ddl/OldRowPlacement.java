@@ -35,7 +35,9 @@ final class OldRowPlacement {
             state ->
                 Futures.runSequentially(
                     OwnershipState.decodeState(state).hasForeignRows() ? List.of() : checks,
-                    (RowCheck check) -> check.verifyRows(access, List.of(shard.id()), new ForeignRows(access, current))));
+                    (RowCheck check) ->
+                        check.verifyRows(
+                            access, List.of(shard.id()), new ForeignRows(access, current))));
   }
 
   private static boolean hasSamePlacement(Table first, Table second) {

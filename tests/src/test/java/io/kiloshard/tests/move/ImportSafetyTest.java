@@ -406,7 +406,8 @@ class ImportSafetyTest {
 
   @Test
   void refusesToChangeGeneratedValues() throws Exception {
-    String function = "CREATE OR REPLACE FUNCTION compute_tax(int) RETURNS int IMMUTABLE RETURN $1 * ";
+    String function =
+        "CREATE OR REPLACE FUNCTION compute_tax(int) RETURNS int IMMUTABLE RETURN $1 * ";
     executeSql(
         source,
         function + 16,
