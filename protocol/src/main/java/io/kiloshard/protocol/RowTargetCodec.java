@@ -4,6 +4,7 @@ import static io.kiloshard.protocol.ValueCodec.mapList;
 
 import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.protocol.wire.Values;
+import java.util.List;
 
 /** Converts a {@link RowTarget}. */
 final class RowTargetCodec {
@@ -29,6 +30,13 @@ final class RowTargetCodec {
           .setIsInclusive(guard.isInclusive())
           .setLimit(encodeOperand(guard.limit()));
     }
+    RowTarget.LockQuery query = target.lockQuery();
+    if (query != null) {
+      builder
+          .getLockQueryBuilder()
+          .setSql(query.sql())
+          .addAllParameterIndexes(query.parameterIndexes());
+    }
     return builder.build();
   }
 
@@ -47,7 +55,12 @@ final class RowTargetCodec {
                     decodeTerm(guard.getTerm()),
                     guard.getIsLower(),
                     guard.getIsInclusive(),
-                    decodeOperand(guard.getLimit()))));
+                    decodeOperand(guard.getLimit()))),
+        target.hasLockQuery()
+            ? new RowTarget.LockQuery(
+                target.getLockQuery().getSql(),
+                List.copyOf(target.getLockQuery().getParameterIndexesList()))
+            : null);
   }
 
   private static Values.RowTarget.Term encodeTerm(RowTarget.Term term) {

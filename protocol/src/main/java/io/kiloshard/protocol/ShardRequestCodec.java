@@ -46,6 +46,10 @@ public final class ShardRequestCodec {
   public ShardRequest decodeRequest(ByteBuf input) {
     Requests.Request request = Payloads.readMessage(input, Requests.Request.parser());
     int shardId = request.getShardId();
+    if (request.hasAwaitSnapshot()) {
+      return new ShardRequest.AwaitSnapshot(
+          shardId, decodeTransactionId(request.getAwaitSnapshot()));
+    }
     return switch (request.getKindCase()) {
       case EXECUTE -> statements.decodeExecute(shardId, request.getExecute(), input);
       case DESCRIBE -> statements.decodeDescribe(shardId, request.getDescribe());
@@ -97,6 +101,10 @@ public final class ShardRequestCodec {
               Requests.ClosePortal.newBuilder()
                   .setTransactionId(encodeTransactionId(close.transactionId()))
                   .setPortalId(close.portalId()));
+      case ShardRequest.AwaitSnapshot await ->
+          builder
+              .setTakeCut(Requests.TakeCut.getDefaultInstance())
+              .setAwaitSnapshot(encodeTransactionId(await.transactionId()));
       case Cancel cancel ->
           builder.setCancel(Requests.Cancel.newBuilder().setQueryId(cancel.queryId()));
       case GetTopology _ -> builder.setGetTopology(Requests.GetTopology.getDefaultInstance());

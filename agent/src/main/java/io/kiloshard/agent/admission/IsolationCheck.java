@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * statements of a transaction, and another all statements outside one. Confined to the event loop.
  */
 public final class IsolationCheck {
-  private static final ShardReply SNAPSHOT_LOST =
+  public static final ShardReply SNAPSHOT_LOST =
       new ShardReply.NotExecuted(ShardReply.Reason.SNAPSHOT_LOST);
 
   private final ShardIsolation isolation;

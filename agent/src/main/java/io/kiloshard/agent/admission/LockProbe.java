@@ -6,6 +6,10 @@ import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.core.config.DurationSyntax;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowTarget;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +18,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a statement with the shortest lock_timeout and rolls it back, to learn whether it waits. */
+/** Learns whether a statement would wait, from its lock query and the shortest lock_timeout. */
 public record LockProbe(BackendPool pool, ScheduledExecutorService eventLoop)
     implements RowQueues.Host {
   private static final String LOCK_TIMEOUT = "lock_timeout";
@@ -32,13 +36,18 @@ public record LockProbe(BackendPool pool, ScheduledExecutorService eventLoop)
 
   @Override
   public CompletableFuture<Boolean> probeLock(PendingStatement statement) {
+    RowTarget target = statement.profile.statement.effects().rowTarget();
+    RowTarget.LockQuery query = target == null ? null : target.lockQuery();
+    if (query == null) {
+      return CompletableFuture.completedFuture(false);
+    }
     var commands = new ArrayList<Command>();
     commands.add(Command.ofUnprepared("BEGIN"));
     commands.add(SettingCommands.setForTransaction(LOCK_TIMEOUT, "1"));
     commands.add(SettingCommands.setForTransaction("statement_timeout", "1000"));
     statement.appendStartTimes(commands);
     // The statement is not admitted yet, so its plan may be for another schema version.
-    commands.add(statement.createCommand().withUnnamedStatement());
+    commands.add(createCommand(query, statement.request.call()).withUnnamedStatement());
     return pool.acquireBackend(BackendPool.Purpose.SHARED, statement.request.settings())
         .thenCompose(
             backend ->
@@ -54,7 +63,25 @@ public record LockProbe(BackendPool pool, ScheduledExecutorService eventLoop)
                                 .thenApply(
                                     _ ->
                                         outcome.error() != null
-                                            && outcome.error().hasTimeoutSqlState())))
+                                            && outcome
+                                                .error()
+                                                .hasSqlState(SqlState.LOCK_NOT_AVAILABLE))))
         .exceptionally(_ -> false);
+  }
+
+  private static Command createCommand(RowTarget.LockQuery query, ShardCall call) {
+    int count = query.parameterIndexes().size();
+    int[] types = new int[count];
+    short[] formats = new short[count];
+    byte[][] values = new byte[count][];
+    for (int index = 0; index < count; index++) {
+      int sourceIndex = query.parameterIndexes().get(index);
+      types[index] = call.statement().parameterTypes()[sourceIndex];
+      formats[index] = call.parameters().getFormat(sourceIndex);
+      values[index] = call.parameters().values()[sourceIndex];
+    }
+    return new Command(
+        ShardStatement.of(ShardStatement.Access.WRITE, query.sql(), types),
+        new Parameters(formats, values, new short[0]));
   }
 }

@@ -69,6 +69,9 @@ public final class PendingStatement extends PendingRequest {
   /** The time of the last commit that concerns a write's snapshot, once it has taken that. */
   private @Nullable Long lastCommitNanos;
 
+  /** The proxy's request for the time of that commit, until it has its reply. */
+  private @Nullable PendingRequest snapshotRequest;
+
   /** The start of the wait that the queue timeout applies to. */
   public long waitStartNanos = receivedNanos;
 
@@ -182,12 +185,34 @@ public final class PendingStatement extends PendingRequest {
     if (cut != null) {
       return cut.getSnapshotName() == null && hasCutSnapshot == null;
     }
+    return isValidatedWrite() && lastCommitNanos == null;
+  }
+
+  /** Whether the proxy compares the snapshot of this write or lock with those of other calls. */
+  boolean isValidatedWrite() {
     // A pipeline's later statements must also see the commits that this one has waited for.
     ReadScope scope = request.readScope();
-    return mayWrite()
-        && scope != null
-        && lastCommitNanos == null
-        && !scope.equals(ReadScope.ALL_COMMITS);
+    return mayWrite() && scope != null && !scope.equals(ReadScope.ALL_COMMITS);
+  }
+
+  /** Gives up a cut that holds commits, for which the statement is about to wait. */
+  public void endCutHold() {
+    if (cut != null) {
+      cut.endHold();
+    }
+  }
+
+  /** Answers {@code awaiting} once the statement has its snapshot, or has ended. */
+  public void reportSnapshot(PendingRequest awaiting) {
+    ReadScope scope = request.readScope();
+    if (scope == null || !isValidatedWrite() || isFinished() || snapshotRequest != null) {
+      awaiting.completeWithReply(IsolationCheck.SNAPSHOT_LOST);
+    } else if (awaitsSnapshot()) {
+      snapshotRequest = awaiting;
+    } else {
+      awaiting.completeWithReply(
+          Completed.ofCommand("", 0).withQuietNanos(measureQuietNanos(scope)));
+    }
   }
 
   public boolean readsCut() {
@@ -208,6 +233,11 @@ public final class PendingStatement extends PendingRequest {
       if (scope.isLastStep()) {
         cut.endHold();
       }
+    }
+    PendingRequest awaiting = snapshotRequest;
+    snapshotRequest = null;
+    if (awaiting != null) {
+      reportSnapshot(awaiting);
     }
   }
 
@@ -325,6 +355,9 @@ public final class PendingStatement extends PendingRequest {
       }
     }
     finishBatchedCommit();
+    if (snapshotRequest != null) {
+      snapshotRequest.completeWithReply(IsolationCheck.SNAPSHOT_LOST);
+    }
     if (ticket != null) {
       ticket.release();
     }

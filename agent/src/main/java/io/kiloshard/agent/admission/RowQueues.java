@@ -1,6 +1,9 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.TransactionId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>PostgreSQL does not wait for a locked row that fails the statement's other conditions. A
  * waiter is therefore probed before it counts as blocked, and leaves the queue if it is not.
+ *
+ * <p>A statement takes its snapshot when it leaves the queue. Those whose rows depend on that
+ * snapshot therefore wait in PostgreSQL, up to a limit for the shard.
  */
 public final class RowQueues {
   /** A head that has run for this long is assumed to wait for a long transaction. */
@@ -38,7 +44,7 @@ public final class RowQueues {
 
   /** What the queues need from PostgreSQL and the event loop. */
   public interface Host {
-    /** Completes with whether {@code statement} would wait for a lock now. Never fails. */
+    /** Completes with true only if {@code statement} would wait for a lock now. Never fails. */
     CompletableFuture<Boolean> probeLock(PendingStatement statement);
 
     /** Returns null if {@code statement} has no lock_timeout. */
@@ -47,22 +53,44 @@ public final class RowQueues {
 
   private final Host host;
   private final Map<RowKey, RowQueue> queues = new HashMap<>();
+  private final List<PendingStatement> unqueuedWaiters = new ArrayList<>();
+  private final int maxUnqueuedCount;
   private int probeCount;
 
-  public RowQueues(Host host) {
+  public RowQueues(Host host, int maxUnqueuedCount) {
     this.host = host;
+    this.maxUnqueuedCount = maxUnqueuedCount;
   }
 
   /** Calls {@code listener} once. After {@link Turn#RUN}, the turn ends with the statement. */
   public void awaitTurn(
       PendingStatement statement, TransactionId transactionId, Consumer<Turn> listener) {
     RowKey key = statement.findRowKey();
-    if (key == null) {
+    if (key == null || tryBypassQueue(statement, key)) {
       listener.accept(Turn.RUN);
     } else {
       RowQueue queue = queues.computeIfAbsent(key, RowQueue::new);
       queue.addWaiter(new Waiter(queue, statement, transactionId, listener));
     }
+  }
+
+  private boolean tryBypassQueue(PendingStatement statement, RowKey key) {
+    RowQueue queue = queues.get(key);
+    Waiter head = queue == null ? null : queue.head;
+    if (head == null
+        || !(statement.isValidatedWrite() || key.indexName().equals(RowTarget.NO_INDEX))) {
+      return false;
+    }
+    unqueuedWaiters.removeIf(PendingRequest::isFinished);
+    // A cut holds commits until its write has a snapshot, possibly the one that the head awaits.
+    ReadScope scope = statement.request.readScope();
+    if (unqueuedWaiters.size() >= maxUnqueuedCount && (scope == null || scope.cutId() == 0)) {
+      return false;
+    }
+    unqueuedWaiters.add(statement);
+    head.statement.hasWaitedForRow = true;
+    statement.hasWaitedForRow = true;
+    return true;
   }
 
   /** Whether a batch would probably have to wait for the row of {@code statement}. */
@@ -72,6 +100,7 @@ public final class RowQueues {
 
   /** Must be called periodically. */
   public void checkQueues(long nowNanos) {
+    unqueuedWaiters.removeIf(PendingRequest::isFinished);
     queues.values().forEach(queue -> queue.extendTimeouts(nowNanos));
     startProbes();
   }

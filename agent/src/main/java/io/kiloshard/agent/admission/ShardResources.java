@@ -28,6 +28,7 @@ public record ShardResources(
     CommitWitness witness,
     RequestRegistry requests,
     RowQueues rowQueues,
+    SnapshotProbes snapshotProbes,
     ShardMetrics metrics,
     BatchSizer sizer,
     BatchPacer pacer,

@@ -37,7 +37,7 @@ public final class StatementProfile {
 
   final boolean batchable;
 
-  /** Whether the statement has a row target, and a {@link LockProbe} may run it. */
+  /** Whether the statement waits in {@link RowQueues} for its row target. */
   final boolean isQueuedByRow;
 
   public final boolean callsNextval;
@@ -89,7 +89,6 @@ public final class StatementProfile {
     isQueuedByRow =
         effects.rowTarget() != null
             && !mayChangeSession
-            && !callsNextval
             && !effects.hasFlag(Effects.Flag.UNBATCHABLE);
     batchable =
         (statement.access() == Access.READ || statement.access() == Access.BATCHED_WRITE)

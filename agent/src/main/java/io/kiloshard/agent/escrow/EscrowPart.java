@@ -70,6 +70,9 @@ public final class EscrowPart {
 
   private final Map<Integer, PendingStatement> writersByPortalId = new HashMap<>(0);
 
+  /** Each ends a suspension of reservations, which lasts for one attempt at a statement. */
+  private final List<Runnable> suspensions = new ArrayList<>(0);
+
   /** A load would see these uncommitted writes. */
   private final WriteSet ordinaryWrites = new WriteSet();
 
@@ -127,6 +130,7 @@ public final class EscrowPart {
   public CompletableFuture<ShardReply> runStatement(
       PendingStatement statement, Supplier<CompletableFuture<ShardReply>> ordinary) {
     if (statement.getAccess() == Access.TRANSACTION_CONTROL) {
+      endSuspensions();
       return ordinary.get().thenApply(reply -> followSavepoint(statement, reply));
     }
     changesCatalog |= statement.getAccess().changesCatalog();
@@ -215,6 +219,12 @@ public final class EscrowPart {
   /** Must be called when the transaction has ended, before its fence is removed. */
   public void releaseReservations(boolean isCommitted) {
     releaseAfter(0, isCommitted);
+    endSuspensions();
+  }
+
+  private void endSuspensions() {
+    suspensions.forEach(Runnable::run);
+    suspensions.clear();
   }
 
   private void releaseAfter(long lastKeptNumber, boolean isCommitted) {
@@ -302,6 +312,12 @@ public final class EscrowPart {
   private CompletableFuture<Void> prepareOrdinary(PendingStatement statement) {
     if (statement.mayWrite()) {
       ordinaryWrites.addRows(statement.getWrittenFootprint());
+    }
+    if (statement.readsCut() && statement.awaitsSnapshot() && escrow.changesRows(statement)) {
+      suspensions.add(escrow.suspendReservations(statement.getWrittenFootprint()));
+      if (findForeignReservations(statement) != null) {
+        statement.endCutHold();
+      }
     }
     CompletableFuture<Void> drained =
         escrow.changesRows(statement)
@@ -423,7 +439,7 @@ public final class EscrowPart {
             () -> writer.transactionId == null ? List.of() : List.of(writer.transactionId));
       }
       long[] values = row.ledger.values;
-      if (writer != null) {
+      if (writer != null || escrow.isSuspended(statement.getWrittenFootprint())) {
         step = Step.RUN_ORDINARY;
       } else if (values == null
           || !row.verifiedRoles.contains(role)

@@ -3,6 +3,7 @@ package io.kiloshard.agent.escrow;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.RowKey;
 import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * the event loop.
  */
 public final class ShardEscrow {
+  private static final long SUSPENSION_MILLIS = 500;
+
   /** An unfinished statement that can lock or change existing rows of an escrow table. */
   static final class Writer {
     final PendingStatement statement;
@@ -45,6 +49,10 @@ public final class ShardEscrow {
   private final Map<RowKey, EscrowRow> rows = new HashMap<>();
   private final Map<PendingStatement, Writer> writers = new LinkedHashMap<>();
   private final Map<TableName, EscrowTable> tables = new HashMap<>();
+
+  /** The rows on which increments run as ordinary writes. See {@link #suspendReservations}. */
+  private final List<Footprint> suspendedRows = new ArrayList<>();
+
   private @Nullable Catalog catalog;
 
   public ShardEscrow(ShardResources shard) {
@@ -137,6 +145,25 @@ public final class ShardEscrow {
   void startWriter(Writer writer) {
     writer.hasStarted = true;
     listWrittenRows(writer.statement).forEach(EscrowRow::discardValues);
+  }
+
+  /**
+   * Grants no reservation on {@code footprint} until shortly after the result has run. A write on a
+   * cut cannot wait for reservations, because the cut holds their commits. Its next attempt must
+   * therefore find none.
+   */
+  Runnable suspendReservations(Footprint footprint) {
+    suspendedRows.add(footprint);
+    return () ->
+        shard
+            .runtime()
+            .getEventLoop()
+            .schedule(
+                () -> suspendedRows.remove(footprint), SUSPENSION_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  boolean isSuspended(Footprint footprint) {
+    return !suspendedRows.isEmpty() && suspendedRows.stream().anyMatch(footprint::overlaps);
   }
 
   /** Returns a writer that can reach {@code row}, and prefers one that names it. */

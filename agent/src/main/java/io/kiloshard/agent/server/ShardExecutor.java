@@ -10,6 +10,7 @@ import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.RequestRegistry;
 import io.kiloshard.agent.admission.RowQueues;
 import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.admission.SnapshotProbes;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
@@ -129,7 +130,10 @@ public final class ShardExecutor {
             commitCounter,
             witness,
             new RequestRegistry(),
-            new RowQueues(new LockProbe(pool, runtime.getEventLoop())),
+            new RowQueues(
+                new LockProbe(pool, runtime.getEventLoop()),
+                runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS) / 6),
+            new SnapshotProbes(pool, runtime.getEventLoop()),
             metrics,
             BatchSizer.start(runtime, metrics),
             pacer,
@@ -178,6 +182,8 @@ public final class ShardExecutor {
                           .delayFetchReply(
                               fetch.transactionId(), holdUntilDurable(fetch, replySink)))),
               fetch);
+      case ShardRequest.AwaitSnapshot await ->
+          transactions.reportSnapshot(requests.createRequest(replySink), await.transactionId());
       case ClosePortal close -> transactions.closePortal(requests.createRequest(replySink), close);
       case End end ->
           transactions.endTransaction(
@@ -432,13 +438,19 @@ public final class ShardExecutor {
       transactions.executeAlone(statement);
     } else if (statement.mayWrite()) {
       Footprint written = statement.getWrittenFootprint();
-      statement.batchedCommit = shard.isolation().beginLocalCommit(written);
       statement.runAfter(
-          shard.isolation().awaitCommitStart(written.tables()),
-          () -> batchQueues.addStatement(statement));
+          shard.snapshotProbes().probeBeforeCommit(written),
+          () -> addBatchedWrite(statement, written));
     } else {
       batchQueues.addStatement(statement);
     }
+  }
+
+  private void addBatchedWrite(PendingStatement statement, Footprint written) {
+    statement.batchedCommit = shard.isolation().beginLocalCommit(written);
+    statement.runAfter(
+        shard.isolation().awaitCommitStart(written.tables()),
+        () -> batchQueues.addStatement(statement));
   }
 
   private StatementProfile getProfile(ShardStatement statement) {

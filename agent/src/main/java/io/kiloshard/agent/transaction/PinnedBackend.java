@@ -348,7 +348,7 @@ final class PinnedBackend {
     if (statement.mayWrite() && statement.awaitsSnapshot()) {
       boolean isFirstWrite =
           !hasWritten && !statement.profile.statement.effects().hasFlag(Effects.Flag.CALLS_NEXTVAL);
-      new SnapshotProbe(shard, statement, getPid(), isFirstWrite).scheduleProbe();
+      shard.snapshotProbes().startProbe(statement, getPid(), isFirstWrite);
     }
     hasWritten |= statement.mayWrite() && statement.getAccess() != Access.TRANSACTION_CONTROL;
     if (hasRunDdl

@@ -256,6 +256,7 @@ public final class Transaction extends TransactionPart {
           if (statement.needsCommit() && validReply instanceof Completed result) {
             shard.restartOnFailure(
                 checkConstraints(statement, /* isAwaited= */ false)
+                    .thenCompose(error -> probeWaiters(statement).thenApply(_ -> error))
                     .thenAccept(
                         error -> {
                           if (error == null) {
@@ -332,6 +333,17 @@ public final class Transaction extends TransactionPart {
   @Override
   protected CompletableFuture<@Nullable SqlException> acquireCommitLocks(
       PendingRequest request, End end) {
+    return lockAndCheck(request, end)
+        .thenCompose(error -> probeWaiters(request).thenApply(_ -> error));
+  }
+
+  private CompletableFuture<Void> probeWaiters(PendingRequest request) {
+    CompletableFuture<Void> probed = shard.snapshotProbes().probeBeforeCommit(writes.getUnion());
+    request.running |= !probed.isDone();
+    return probed;
+  }
+
+  private CompletableFuture<@Nullable SqlException> lockAndCheck(PendingRequest request, End end) {
     if (!escrow.isUsed()) {
       return checkConstraints(request, end);
     }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
@@ -129,6 +130,16 @@ public final class TransactionTable implements TransactionControl {
       request.completeWithError(Transaction.createUnknownError());
     } else {
       transaction.fetchRows(request, fetch);
+    }
+  }
+
+  public void reportSnapshot(PendingRequest request, TransactionId id) {
+    Transaction transaction = parts.findPart(id);
+    if (transaction != null
+        && transaction.getCurrentRequest() instanceof PendingStatement statement) {
+      statement.reportSnapshot(request);
+    } else {
+      request.completeWithReply(IsolationCheck.SNAPSHOT_LOST);
     }
   }
 

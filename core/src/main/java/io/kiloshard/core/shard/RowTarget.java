@@ -13,14 +13,36 @@ import org.jspecify.annotations.Nullable;
  * @param keyValues one for each column of the index, or the condition and its parameters
  * @param increments empty unless the statement does nothing but assign each of these terms to its
  *     escrow column, if all {@code guards} hold
+ * @param lockQuery null if only the statement itself can tell whether it waits
  */
 public record RowTarget(
     TableName table,
     String indexName,
     List<KeyOperand> keyValues,
     List<Term> increments,
-    List<Guard> guards) {
+    List<Guard> guards,
+    @Nullable LockQuery lockQuery) {
   public static final String NO_INDEX = "";
+
+  /**
+   * A query without side effects that waits for a row's lock only if the statement does.
+   *
+   * @param parameterIndexes for each of its parameters, the zero-based index in the statement
+   */
+  public record LockQuery(String sql, List<Integer> parameterIndexes) {}
+
+  public RowTarget(
+      TableName table,
+      String indexName,
+      List<KeyOperand> keyValues,
+      List<Term> increments,
+      List<Guard> guards) {
+    this(table, indexName, keyValues, increments, guards, null);
+  }
+
+  public RowTarget withLockQuery(@Nullable LockQuery query) {
+    return new RowTarget(table, indexName, keyValues, increments, guards, query);
+  }
 
   /** The value of an escrow column, plus or minus {@code amount}. */
   public record Term(String column, boolean subtracts, Operand amount) {}
@@ -72,6 +94,12 @@ public record RowTarget(
       renumbered.add(
           new KeyOperand(key.columnTypeOid(), new Operand(key.value().constant(), index)));
     }
-    return new RowTarget(table, indexName, renumbered, List.of(), List.of());
+    var target = new RowTarget(table, indexName, renumbered, List.of(), List.of());
+    return lockQuery == null || !sources.containsAll(lockQuery.parameterIndexes())
+        ? target
+        : target.withLockQuery(
+            new LockQuery(
+                lockQuery.sql(),
+                lockQuery.parameterIndexes().stream().map(sources::indexOf).toList()));
   }
 }

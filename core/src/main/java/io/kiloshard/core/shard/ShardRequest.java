@@ -165,6 +165,12 @@ public sealed interface ShardRequest {
   record ClosePortal(int shardId, TransactionId transactionId, int portalId)
       implements ShardRequest {}
 
+  /**
+   * Waits until the transaction's running write has its snapshot. The reply has the {@link
+   * ShardReply.Completed#quietNanos} of that write, or is a refusal if the write ends first.
+   */
+  record AwaitSnapshot(int shardId, TransactionId transactionId) implements ShardRequest {}
+
   /** Fails the requests with this query ID with 57014, unless they are about to finish. */
   record Cancel(int shardId, long queryId) implements ShardRequest {}
 

@@ -1,7 +1,9 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.transport.Futures;
 import java.nio.ByteBuffer;
@@ -25,8 +27,10 @@ final class LimitedLock {
   private static final int PREFIX_GROWTH_FACTOR = 4;
 
   private final LongFunction<CompletableFuture<RowBatch>> candidateReader;
+private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
   private final boolean skipsLockedRows;
+  private final boolean hasImmutableKeys;
   private final Set<ByteBuffer> seenCandidates = new HashSet<>();
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
@@ -39,16 +43,19 @@ final class LimitedLock {
    * Prepares to lock {@code rowCount} rows.
    *
    * @param candidateReader returns at most the given number of leading candidates
+   * @param unvalidatedReader does the same, and is not rejected by the commit that a lock has waited for
    * @param rowLocker returns the complete results for those candidates that it could lock
    */
   LimitedLock(
       long rowCount,
       boolean skipsLockedRows,
-      LongFunction<CompletableFuture<RowBatch>> candidateReader,
-      Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
+      boolean hasImmutableKeys,
+      LongFunction<CompletableFuture<RowBatch>> candidateReader, LongFunction<CompletableFuture<RowBatch>> unvalidatedReader, Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
     this.candidateReader = candidateReader;
-    this.rowLocker = rowLocker;
+    this.unvalidatedReader = unvalidatedReader;
+this.rowLocker = rowLocker;
     this.skipsLockedRows = skipsLockedRows;
+    this.hasImmutableKeys = hasImmutableKeys;
     missingCount = rowCount;
     prefixLength = Math.min(rowCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
   }
@@ -96,24 +103,58 @@ final class LimitedLock {
     pendingCandidates = pendingCandidates.sliceRows(count, pendingCandidates.rowCount());
     return rowLocker
         .apply(candidates)
-        .thenAccept(
+        .thenCompose(
             results -> {
               int lockedCount = results.stream().mapToInt(result -> result.rows().rowCount()).sum();
               results.stream()
                   .filter(result -> result.rows().rowCount() > 0)
                   .forEach(lockedResults::add);
               missingCount -= lockedCount;
-              mayHaveMoreCandidates |= lockedCount < count;
-              if (lockedCount < count && !skipsLockedRows) {
-                // A missing row may still match under a new key, and precede the pending ones.
-                listCandidates(pendingCandidates).forEach(seenCandidates::remove);
-                pendingCandidates = RowBatch.EMPTY;
-                prefixLength =
-                    seenCandidates.size()
-                        + Math.min(missingCount, Integer.MAX_VALUE)
-                        + SPARE_CANDIDATE_COUNT;
-              }
+              mayHaveMoreCandidates |= lockedCount < count && skipsLockedRows;
+              return lockedCount < count && !skipsLockedRows && !hasImmutableKeys
+                  ? addChangedKeys(BucketSet.of(listBuckets(candidates)))
+                  : CompletableFuture.allOf();
             });
+  }
+
+  /**
+   * A missing row may still match under a new key, and precede the pending ones. It stays in its
+   * bucket, so the new rows of other buckets were committed after the statement began.
+   */
+  private CompletableFuture<Void> addChangedKeys(BucketSet buckets) {
+    Set<ByteBuffer> pending = Set.copyOf(listCandidates(pendingCandidates));
+    long length =
+        seenCandidates.size() + Math.min(missingCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
+    return unvalidatedReader.apply(length)
+        .thenAccept(
+            rows -> {
+              List<ByteBuffer> found = listCandidates(rows);
+              int[] foundBuckets = listBuckets(rows);
+              seenCandidates.removeAll(pending);
+              var kept = new RowBatchBuilder();
+              for (int index = 0; index < found.size(); index++) {
+                ByteBuffer row = found.get(index);
+                if ((pending.contains(row)
+                        || buckets.contains(foundBuckets[index])
+                            && isInKnownRange(found, index, pending))
+                    && seenCandidates.add(row)) {
+                  kept.appendRow(rows.data(), row.position());
+                }
+              }
+              pendingCandidates = kept.build();
+              mayHaveMoreCandidates |= rows.rowCount() == length;
+              prefixLength = Math.max(prefixLength, length);
+            });
+  }
+
+  /** After the last pending candidate, older rows of other buckets may be unknown too. */
+  private boolean isInKnownRange(List<ByteBuffer> found, int index, Set<ByteBuffer> pending) {
+    return !mayHaveMoreCandidates
+        || found.subList(index, found.size()).stream().anyMatch(pending::contains);
+  }
+
+  static int[] listBuckets(RowBatch candidates) {
+    return candidates.decodeRows().stream().mapToInt(row -> DataRows.getInt(row[0], 0)).toArray();
   }
 
   private static List<ByteBuffer> listCandidates(RowBatch rows) {

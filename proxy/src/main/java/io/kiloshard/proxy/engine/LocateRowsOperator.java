@@ -12,11 +12,12 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.CommitWatch;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.LocateRowsNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /** Runs a {@link LocateRowsNode}. */
 record LocateRowsOperator(
@@ -83,7 +84,8 @@ record LocateRowsOperator(
                 return operator.execute(context, arguments);
               }
               context.getGateway().makeWritesUndoable();
-              var watch = new CommitWatch(node.table());
+              var watch =
+                  new CommitWatch(node.table(), () -> checkCommits(context, parameters, rows));
               return SubstatementContext.runAtomically(
                   context,
                   transaction ->
@@ -95,7 +97,12 @@ record LocateRowsOperator(
                           .thenCompose(this::collectRows)
                           .thenCompose(
                               result ->
-                                  validateWrite(transaction, parameters, rows, result, watch)
+                                  watch
+                                      .awaitChecks()
+                                      .thenCompose(
+                                          _ ->
+                                              validateWrite(
+                                                  transaction, parameters, rows, result, watch))
                                       .thenApply(_ -> result)));
             });
   }
@@ -120,36 +127,53 @@ record LocateRowsOperator(
       RowBatch candidateKeys,
       Result result,
       CommitWatch watch) {
-    List<byte[][]> keys = candidateKeys.decodeRows();
-    boolean hasAllRows =
-        (node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount()) >= keys.size();
     if (watch.hasSeenWrite() && !watch.hasSeenCommit()) {
-      // The write's snapshots equal the first read's. But a missing row may have a new key, under
-      // which PostgreSQL would still find it. Its shard key, the first column, is unchanged.
-      return hasAllRows || node.hasImmutableKey()
-          ? CompletableFuture.allOf()
-          : requireNoCandidate(
-              context,
-              parameters,
-              found -> keys.stream().anyMatch(key -> Arrays.equals(key[0], found[0])));
+      // The write's snapshots select the rows that the first read did.
+      return CompletableFuture.allOf();
     }
     // The write can have seen a transaction that committed after the first read, or waited for its
     // table lock. It must then see that transaction's other rows too.
-    return hasAllRows
-        ? requireNoCandidate(
-            context,
-            parameters,
-            found -> keys.stream().noneMatch(key -> Arrays.deepEquals(key, found)))
+    long rowCount = node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount();
+    return rowCount >= candidateKeys.rowCount()
+        ? requireNoNewCandidate(context, parameters, candidateKeys)
         : failedFuture(new ReadConflictException());
   }
 
-  private CompletableFuture<Void> requireNoCandidate(
-      QueryContext context, Parameters parameters, Predicate<byte[][]> isConflict) {
+  /**
+   * Reads the candidates again while the write waits, before more rows can be committed. The
+   * transaction is busy meanwhile, and may hold a lock on the table.
+   */
+  private CompletableFuture<CommitWatch.Verdict> checkCommits(
+      QueryContext context, Parameters parameters, RowBatch candidateKeys) {
+    ShardGateway background =
+        context.getGateway().createBackgroundGateway().withSettings(Map.of("lock_timeout", "1")).withoutValidation();
+    return Futures.callSafely(
+            () ->
+                requireNoNewCandidate(
+                    SubstatementContext.createContext(context, background),
+                    parameters,
+                    candidateKeys))
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                return CommitWatch.Verdict.HARMLESS;
+              }
+              return SqlException.from(failure) instanceof ReadConflictException
+                  ? CommitWatch.Verdict.CONFLICT
+                  : CommitWatch.Verdict.UNKNOWN;
+            });
+  }
+
+  private CompletableFuture<Void> requireNoNewCandidate(
+      QueryContext context, Parameters parameters, RowBatch candidateKeys) {
+    List<byte[][]> keys = candidateKeys.decodeRows();
     return readCandidates(context, parameters)
         .thenAccept(
             rows -> {
               if (rows.rowCount() > MAX_CANDIDATE_COUNT
-                  || rows.decodeRows().stream().anyMatch(isConflict)) {
+                  || !rows.decodeRows().stream()
+                      .allMatch(
+                          found -> keys.stream().anyMatch(key -> Arrays.deepEquals(key, found)))) {
                 throw new ReadConflictException();
               }
             });

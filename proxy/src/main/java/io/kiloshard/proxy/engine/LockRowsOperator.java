@@ -4,7 +4,6 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.LimitClause;
@@ -18,6 +17,7 @@ record LockRowsOperator(
     ScatterOperator locker,
     LimitClause range,
     boolean skipsLockedRows,
+    boolean hasImmutableKeys,
     IntermediateMemory memory)
     implements Operator {
   @Override
@@ -34,7 +34,9 @@ record LockRowsOperator(
             new LimitedLock(
                     rows.getEnd(),
                     skipsLockedRows,
-                    count -> readCandidates(results, count),
+                    hasImmutableKeys,
+                    count -> readCandidates(results, results.getContext(), count),
+ count -> readCandidates(results, SubstatementContext.createContext(context, results.getContext().getGateway().withoutValidation()), count),
                     batch -> lockCandidates(results, batch))
                 .lockRows()
                 .thenCompose(locked -> locker.mergeResults(locked, rows)));
@@ -50,10 +52,7 @@ record LockRowsOperator(
         locker.explain(context, candidates.bindUnknownRows(parameters)));
   }
 
-  private CompletableFuture<RowBatch> readCandidates(IntermediateResults results, long rowCount) {
-    return candidateRows
-        .readRange(
-            results.getContext(),
+  private CompletableFuture<RowBatch> readCandidates(IntermediateResults results, QueryContext context, long rowCount) { return candidateRows .readRange(context,
             results.getParameters().withResultFormats(candidates.getResultFormats()),
             0,
             rowCount)
@@ -65,12 +64,11 @@ record LockRowsOperator(
       IntermediateResults results, RowBatch rows) {
     var arrays = new ColumnArrays(candidates.node().columns());
     arrays.appendRows(rows);
-    int[] buckets =
-        rows.decodeRows().stream().mapToInt(row -> DataRows.getInt(row[0], 0)).toArray();
+
     return locker
         .readShards(
             results.getContext(),
-            BucketSet.of(buckets),
+            BucketSet.of(LimitedLock.listBuckets(rows)),
             candidates.bindRows(results.getParameters(), arrays))
         .thenCompose(parts -> Futures.mapConcurrently(parts, results::holdRows));
   }

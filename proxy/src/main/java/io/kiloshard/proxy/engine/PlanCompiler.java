@@ -31,6 +31,7 @@ import io.kiloshard.sql.plan.ResolveTimesNode;
 import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.SelectParametersNode;
+import io.kiloshard.sql.plan.SeparateStepsNode;
 import io.kiloshard.sql.plan.SumShardsNode;
 import io.kiloshard.sql.plan.TranslateErrorNode;
 import io.kiloshard.sql.plan.UniqueKeyNode;
@@ -88,6 +89,7 @@ final class PlanCompiler {
               compileRowSource(node.locker()),
               node.range(),
               node.skipsLockedRows(),
+              node.hasImmutableKeys(),
               memory);
       case LockReferenceRowsNode node ->
           new LockReferenceRowsOperator(
@@ -130,6 +132,7 @@ final class PlanCompiler {
               compileRowSource(node.unbounded()),
               maxBytes);
       case AtomicNode node -> new AtomicOperator(compileNode(node.input()));
+      case SeparateStepsNode node -> new SeparateStepsOperator(compileNode(node.input()));
       case SelectParametersNode node ->
           new MapParametersOperator(node.sql()::selectParameters, compileNode(node.input()));
       case BindLiteralsNode node ->

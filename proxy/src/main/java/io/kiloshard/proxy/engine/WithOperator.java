@@ -25,7 +25,12 @@ record WithOperator(List<CompiledBinding> bindings, Operator body, IntermediateM
   CompletableFuture<Result> executeWithResults(IntermediateResults results) {
     SessionSettings settings = results.getContext().getSettings();
     bindings.forEach(binding -> TextFormatCheck.checkColumns(binding.node().columns(), settings));
-    return Futures.runSequentially(bindings, results::materializeRows)
+    return Futures.runSequentially(
+            bindings,
+            binding ->
+                results
+                    .materializeRows(binding)
+                    .thenRun(results.getContext().getGateway()::finishStep))
         .thenCompose(_ -> results.executeOperator(body));
   }
 

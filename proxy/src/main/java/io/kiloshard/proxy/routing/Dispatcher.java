@@ -54,7 +54,8 @@ final class Dispatcher {
   private final SessionSettings settings;
   private final ReadValidator.Round round;
   private final RetryState retryState = new RetryState();
-  private @Nullable ReadScope readScope;
+  private final CompletableFuture<Void> roundRejection = new CompletableFuture<>();
+private @Nullable ReadScope readScope;
   private @Nullable ShardCall lastCall;
   private @Nullable ShardStatement lastDescribed;
   private @Nullable Catalog compatibleCatalog;
@@ -137,36 +138,55 @@ final class Dispatcher {
   private CompletableFuture<Optional<Result>> executeIn(
       @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
     boolean writes = call.statement().access() != Access.READ;
-    return sendExecute(owner, shardId, buckets, call)
+    WriteValidation writeValidation =
+        writes && owner != null && readScope != null ? prepareValidation(buckets, call) : null;
+    return sendExecute(owner, shardId, buckets, call, writeValidation)
         .thenCompose(
-            reply ->
-                switch (reply) {
-                  case ShardReply.Completed completed -> {
-                    Result result =
-                        session.convertReply(owner, shardId, call.rowLimit(), completed);
-                    if (writes) {
-                      statement.reads.recordWriteResult(round, call.statement(), result);
-                    }
-                    yield validateResult(result, completed.quietNanos());
+            reply -> {
+              boolean isValidWrite =
+                  writeValidation != null && writeValidation.validateReply(reply);
+              return switch (reply) {
+                case ShardReply.Completed completed -> {
+                  Result result = session.convertReply(owner, shardId, call.rowLimit(), completed);
+                  if (writes) {
+                    statement.reads.recordWriteResult(round, call.statement(), result);
                   }
-                  case NotExecuted refusal
-                      when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
-                      executeWithPortal(shardId, buckets, call);
-                  default ->
-                      prepareRetry(shardId, buckets, writes, reply)
-                          .thenApply(_ -> Optional.empty());
-                });
+                  yield finishResult(
+                      result,
+                      writeValidation != null
+                          ? isValidWrite
+                          : readScope == null
+                              || statement.reads.acceptsReply(round, completed.quietNanos()));
+                }
+                case NotExecuted refusal
+                    when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
+                    executeWithPortal(shardId, buckets, call);
+                default ->
+                    prepareRetry(shardId, buckets, writes, reply).thenApply(_ -> Optional.empty());
+              };
+            });
+  }
+
+  private @Nullable WriteValidation prepareValidation(BucketSet buckets, ShardCall call) {
+    statement.reads.recordValidatedWrite(buckets, call, settings);
+    return round.canBeRejected || round.key instanceof CommitWatch
+        ? new WriteValidation(client, statement, round, roundRejection)
+        : null;
   }
 
   /** Sends a call of a {@link GroupAttempt}, which interprets the reply itself. */
   CompletableFuture<ShardReply> sendOnce(int shardId, BucketSet buckets, ShardCall call) {
     readScope = ReadScope.ALL_COMMITS;
     return sendExecute(
-        needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call);
+        needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call, null);
   }
 
   private CompletableFuture<ShardReply> sendExecute(
-      @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
+      @Nullable Transaction owner,
+      int shardId,
+      BucketSet buckets,
+      ShardCall call,
+      @Nullable WriteValidation validation) {
     lastCall = call;
     boolean writes = call.statement().access() != Access.READ;
     if (transaction != null) {
@@ -178,21 +198,25 @@ final class Dispatcher {
             shardId,
             call.statement(),
             writes,
-            (participation, sentSettings) ->
-                new ShardRequest.Execute(
-                    shardId,
-                    call,
-                    sentSettings,
-                    findStartTimes(call.statement()),
-                    buckets,
-                    getRequestVersion(buckets),
-                    participation,
-                    statement.queryId,
-                    retryState.getHoldBudgetMillis(),
-                    client.getCommitCounter(shardId),
-                    readScope,
-                    0,
-                    statement.isMultiRound));
+            (participation, sentSettings) -> {
+              if (validation != null && participation != null) {
+                validation.startTimer(shardId, participation.id());
+              }
+              return new ShardRequest.Execute(
+                  shardId,
+                  call,
+                  sentSettings,
+                  findStartTimes(call.statement()),
+                  buckets,
+                  getRequestVersion(buckets),
+                  participation,
+                  statement.queryId,
+                  retryState.getHoldBudgetMillis(),
+                  client.getCommitCounter(shardId),
+                  readScope,
+                  0,
+                  statement.isMultiRound);
+            });
     if (!writes) {
       return reply;
     }
@@ -250,8 +274,8 @@ final class Dispatcher {
             });
   }
 
-  private CompletableFuture<Optional<Result>> validateResult(Result result, long quietNanos) {
-    if (readScope == null || statement.reads.acceptsReply(round, quietNanos)) {
+  private static CompletableFuture<Optional<Result>> finishResult(Result result, boolean isValid) {
+    if (isValid) {
       return CompletableFuture.completedFuture(Optional.of(result));
     }
     Result.Continuation portal = result.continuation();
@@ -357,6 +381,9 @@ final class Dispatcher {
   }
 
   void recordPartError(int shardId, SqlException error) {
+    if (error instanceof ReadConflictException) {
+      roundRejection.complete(null);
+    }
     if (statement.cancellation == null
         && error.hasSqlState(SqlState.OVERLOADED)
         && statement.transactionWriteCount == 0) {

@@ -9,6 +9,7 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardStatement;
@@ -39,6 +40,9 @@ final class ReadValidator {
   private static final int MIN_HOLD_MILLIS = 100;
   private static final int MAX_HOLD_MILLIS = 5000;
   private static final int NO_SAVEPOINT = -1;
+
+  /** The key of the rounds that are no part of the statement's result. */
+  static final Object UNVALIDATED_KEY = new Object();
 
   /** The calls of one gateway method. Rounds with equal keys replace each other's rows. */
   static final class Round {
@@ -123,6 +127,17 @@ final class ReadValidator {
   /** The tables in which a locking query of the statement has selected rows. */
   private TableSet lockedTables = TableSet.EMPTY;
 
+  /**
+   * Whether the steps of a WITH can write or lock other rows than its earlier steps have locked.
+   */
+  private boolean hasIndependentSteps;
+
+  private final WriteLocks writeLocks = new WriteLocks();
+
+  /** Those of an earlier attempt. */
+  private @Nullable WriteLocks earlierWriteLocks;
+
+  private boolean skipsLockedRows;
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
   private boolean writesAfterWrite;
@@ -136,7 +151,9 @@ final class ReadValidator {
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, int shardId, ShardCall call) {
-
+    if (round.key.equals(UNVALIDATED_KEY)) {
+      return null;
+    }
     if (round.scope != null) {
       return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
     }
@@ -197,7 +214,9 @@ final class ReadValidator {
    */
   private boolean revisitsTargetRows(Effects effects, boolean writes, boolean isScatter) {
     if (!writes) {
-      return hasWritten;
+      return hasIndependentSteps
+          ? effects.getAccessedTables().intersects(lockedTables)
+          : hasWritten;
     }
     TableSet targetTables = findTargetTables(effects);
     boolean followsCandidates =
@@ -215,6 +234,36 @@ final class ReadValidator {
         readTables == null
             ? effects.writtenTables()
             : readTables.stream().filter(effects::mayWrite).toList());
+  }
+
+  /** See {@link ShardGateway#separateSteps}. */
+  void separateSteps() {
+    hasIndependentSteps = true;
+  }
+
+  void finishStep() {
+    if (hasIndependentSteps) {
+      lockedTables = TableSet.EMPTY;
+    }
+  }
+
+  /** Must be called before each validated call that writes or locks in a transaction. */
+  void recordValidatedWrite(BucketSet callBuckets, ShardCall call, SessionSettings settings) {
+    Effects effects = call.statement().effects();
+    // The next attempt may choose other rows, which are free.
+    skipsLockedRows |= effects.hasFlag(Effects.Flag.OBSERVES_LOCKS);
+    if (effects.hasFlag(Effects.Flag.SCANS_ROWS) && !skipsLockedRows) {
+      writeLocks.addWrite(callBuckets, call, settings);
+    }
+  }
+
+  /** Adopts the writes of the earlier attempt that got furthest. */
+  void adoptWriteLocks(ReadValidator previous) {
+    WriteLocks earlier = previous.earlierWriteLocks;
+    earlierWriteLocks =
+        earlier != null && earlier.getWriteCount() > previous.writeLocks.getWriteCount()
+            ? earlier
+            : previous.writeLocks;
   }
 
   /** Must be called with the first batch of each call that writes or locks. */
@@ -483,16 +532,25 @@ final class ReadValidator {
                         || current.writes()
                         || transaction != null && transaction.hasWritten(id))
             .collect(Collectors.toSet());
+    var request =
+        new CutRequest(
+            shardIds,
+            current.tables(),
+            heldShardIds,
+            current.hasSeveralRounds() && !heldShardIds.isEmpty(),
+            isBrief ? current.briefHoldMillis() : current.holdMillis(),
+            isBrief);
+    CompletableFuture<Void> locked = CompletableFuture.allOf();
+    if (current.heldWriteMillis() > 0 && earlierWriteLocks != null && transaction != null) {
+      createSavepoint(transaction);
+      locked =
+          earlierWriteLocks
+              .lockRows(session, transaction)
+              .thenRun(() -> startNanos = System.nanoTime());
+    }
     cut =
-        CutCoordinator.of(client)
-            .takeCut(
-                new CutRequest(
-                    shardIds,
-                    current.tables(),
-                    heldShardIds,
-                    current.hasSeveralRounds() && !heldShardIds.isEmpty(),
-                    isBrief ? current.briefHoldMillis() : current.holdMillis(),
-                    isBrief))
+        locked
+            .thenCompose(_ -> CutCoordinator.of(client).takeCut(request))
             .whenComplete((_, _) -> cutNanos = getElapsedNanos());
     if (current.exportsHeldCut()) {
       List<Integer> availableShardIds =

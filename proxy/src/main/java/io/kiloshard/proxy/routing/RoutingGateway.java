@@ -47,7 +47,12 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ScatterGateway asOneRead() {
-    return new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
+    return ReadValidator.UNVALIDATED_KEY.equals(getReadKey()) ? this : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
+  }
+
+  @Override
+  public ShardGateway withoutValidation() {
+    return new ScopedGateway(getSession(), getTransaction(), getSettings(), ReadValidator.UNVALIDATED_KEY);
   }
 
   @Override
@@ -301,6 +306,16 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public void forgetReads() {
     getSession().getStatement().reads.forgetRounds();
+  }
+
+  @Override
+  public void separateSteps() {
+    getSession().getStatement().reads.separateSteps();
+  }
+
+  @Override
+  public void finishStep() {
+    getSession().getStatement().reads.finishStep();
   }
 
   @Override

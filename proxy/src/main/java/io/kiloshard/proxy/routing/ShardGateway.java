@@ -112,6 +112,9 @@ public interface ShardGateway extends ScatterGateway {
    */
   void supersedeReads();
 
+  /** Returns a gateway whose calls can each see any part of a concurrent transaction. */
+  ShardGateway withoutValidation();
+
   /** Returns a gateway whose calls report to {@code watch} instead of being validated. */
   ShardGateway withWatch(CommitWatch watch);
 
@@ -122,6 +125,15 @@ public interface ShardGateway extends ScatterGateway {
    * Declares that the statement uses no row of its earlier calls except those that it has locked.
    */
   void forgetReads();
+
+  /**
+   * Declares that a step can write or lock other rows of a table than an earlier step has locked.
+   * It must then agree with that step, although it cannot share its snapshot.
+   */
+  void separateSteps();
+
+  /** Must be called after each step whose result later steps read. */
+  void finishStep();
 
   /** Lets a {@link ReadConflictException} undo the writes that the statement makes from now on. */
   void makeWritesUndoable();

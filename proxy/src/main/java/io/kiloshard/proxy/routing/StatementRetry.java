@@ -23,6 +23,7 @@ final class StatementRetry<T> {
   private final Supplier<CompletableFuture<T>> attempt;
   private final TableSet ownTables;
   private int attemptCount;
+  private @Nullable ReadValidator previousReads;
 
   private StatementRetry(SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
     this.session = session;
@@ -39,6 +40,10 @@ final class StatementRetry<T> {
   private CompletableFuture<T> runAttempt(@Nullable ReadPlan plan) {
     attemptCount++;
     StatementState statement = session.startAttempt(plan);
+    if (previousReads != null) {
+      statement.reads.adoptWriteLocks(previousReads);
+    }
+    previousReads = statement.reads;
     return Futures.callSafely(attempt)
         .handle(
             (result, failure) -> {

@@ -1,10 +1,13 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.LoadShedder;
+import io.kiloshard.proxy.transport.ShardClient;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,9 +41,12 @@ final class StatementState {
 
   @Nullable SqlException cancellation;
 
+  private final ShardClient client;
+  private boolean isRejected;
   private List<SqlException> previousNotices = List.of();
 
   StatementState(SessionGateway session, @Nullable ReadPlan readPlan) {
+    client = session.getClient();
     queryId = session.allocateQueryId();
     startMark = session.markEffects();
     reads = new ReadValidator(session, readPlan);
@@ -64,11 +70,25 @@ final class StatementState {
     return notices.stream().map(SqlException::getMessage).toList();
   }
 
+  void cancelRequests() {
+    contactedShardIds.stream()
+        .forEach(shardId -> client.sendRequest(new ShardRequest.Cancel(shardId, queryId)));
+  }
+
+  /** Fails the running requests with a {@link ReadConflictException}. */
+  void rejectAttempt() {
+    if (!isRejected) {
+      isRejected = true;
+      cancelRequests();
+    }
+  }
+
   /** Replaces a shard's cancellation error by the reason for which the proxy cancelled. */
   SqlException translateError(SqlException error) {
-    return cancellation != null && error.hasSqlState(SqlState.QUERY_CANCELED)
-        ? cancellation
-        : error;
+    if (!error.hasSqlState(SqlState.QUERY_CANCELED)) {
+      return error;
+    }
+    return cancellation != null ? cancellation : isRejected ? new ReadConflictException() : error;
   }
 
   @Nullable SqlException getCancellation() {

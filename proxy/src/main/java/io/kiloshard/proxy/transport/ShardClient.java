@@ -425,7 +425,11 @@ public final class ShardClient implements ShardTransport {
     return switch (request) {
       case ShardRequest.Execute execute ->
           execute.transaction() != null && !execute.transaction().mayBegin();
-      case ShardRequest.Fetch _, ShardRequest.ClosePortal _, TakeCut _ -> true;
+      case ShardRequest.Fetch _,
+          ShardRequest.ClosePortal _,
+          ShardRequest.AwaitSnapshot _,
+          TakeCut _ ->
+          true;
       case ShardRequest.End end ->
           switch (end.step()) {
             case LOCK_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK -> true;

@@ -1,23 +1,32 @@
 package io.kiloshard.sql.analysis;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Index;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.LockingClause;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the statements that wait for an exclusive lock on rows of one table. */
@@ -26,6 +35,65 @@ public final class RowTargets {
 
   /** Returns null for any other statement. */
   public static @Nullable RowTarget findTarget(Analysis analysis, int[] parameterTypes) {
+    RowTarget target = findRows(analysis, parameterTypes);
+    String lockSql = target == null ? null : formatLockQuery(analysis, target);
+    if (target == null || lockSql == null) {
+      return target;
+    }
+    List<Token> parameters =
+        Lexer.tokenize(lockSql).stream()
+            .filter(token -> token.kind() == TokenKind.PARAMETER)
+            .toList();
+    List<Integer> indexes =
+        parameters.stream().map(token -> Integer.parseInt(token.value()) - 1).distinct().toList();
+    var splicer = new Splicer(lockSql);
+    for (Token token : parameters) {
+      splicer.replaceSpan(
+          new Span(token.start(), token.end()),
+          "$" + (indexes.indexOf(Integer.parseInt(token.value()) - 1) + 1));
+    }
+    return target.withLockQuery(
+        new RowTarget.LockQuery(splicer.renderSpan(new Span(0, lockSql.length())), indexes));
+  }
+
+  private static @Nullable String formatLockQuery(Analysis analysis, RowTarget target) {
+    Source source = analysis.root().getSources().getFirst();
+    Expression where = analysis.root().getWhere();
+    return switch (analysis.root().getStatement()) {
+      case Modification write -> LockQueries.formatQuery(analysis.sql(), write);
+      case Query query ->
+          LockQueries.formatQuery(
+              source.getItem().span().getText(analysis.sql()),
+              where == null ? "true" : where.span().getText(analysis.sql()),
+              requireNonNull(query.locking()).getText(analysis.sql()));
+      case Insert _ -> formatKeyLockQuery(requireNonNull(source.getTable()), target);
+    };
+  }
+
+  /** A trigger can skip the row of an upsert, or change its key. */
+  private static @Nullable String formatKeyLockQuery(Table table, RowTarget target) {
+    List<String> names =
+        table.indexes().stream()
+            .filter(index -> index.name().equals(target.indexName()))
+            .findFirst()
+            .orElseThrow()
+            .getColumnNames();
+    var condition = new StringJoiner(" AND ");
+    for (int index = 0; index < names.size(); index++) {
+      RowTarget.Operand value = target.keyValues().get(index).value();
+      condition.add(
+          SqlText.quoteIdentifier(names.get(index))
+              + " = "
+              + (value.constant() != null
+                  ? SqlText.quoteLiteral(value.constant())
+                  : "$" + (value.parameterIndex() + 1)));
+    }
+    return table.hasTrait(Table.Trait.TRIGGERS)
+        ? null
+        : LockQueries.formatQuery(table.name().toSql(), condition.toString(), "FOR NO KEY UPDATE");
+  }
+
+  private static @Nullable RowTarget findRows(Analysis analysis, int[] parameterTypes) {
     List<Source> sources = analysis.root().getSubtreeSources();
     Table table = sources.size() == 1 ? sources.getFirst().getTable() : null;
     if (table == null || !analysis.features().isEmpty()) {

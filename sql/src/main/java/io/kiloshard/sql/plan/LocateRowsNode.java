@@ -12,8 +12,8 @@ import io.kiloshard.core.shard.ShardStatement;
  *     snapshot after it has waited for LOCK TABLE
  * @param candidates lists the shard key and a unique key of each matching row
  * @param hasTriggers whether a write that changes no row can have other effects
- * @param hasImmutableKey whether no UPDATE can change the values that {@code candidates} lists
- * @param oneRow the statement for one candidate, whose values are additional parameters
+ * @param oneRow the statement for one candidate, whose values are additional parameters. It tests
+ *     only those that no UPDATE can change, so that it follows a row to its new key
  * @param severalRows the statement for the candidates in the parameters of {@code candidates}
  * @param allShards the unrestricted statement, for a condition that many rows satisfy
  */
@@ -23,7 +23,6 @@ public record LocateRowsNode(
     Binding candidates,
     boolean isQuery,
     boolean hasTriggers,
-    boolean hasImmutableKey,
     DeferredPlan oneRow,
     DeferredPlan severalRows,
     PlanNode allShards)

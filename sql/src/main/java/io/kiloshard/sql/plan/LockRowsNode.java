@@ -5,7 +5,12 @@ package io.kiloshard.sql.plan;
  *
  * @param candidates lists the bucket and the keys of each row, in order and without locks
  * @param locker locks and returns the candidates that it is given
+ * @param hasImmutableKeys whether no UPDATE can change the keys that {@code candidates} lists
  */
 public record LockRowsNode(
-    Binding candidates, RowSourceNode locker, LimitClause range, boolean skipsLockedRows)
+    Binding candidates,
+    RowSourceNode locker,
+    LimitClause range,
+    boolean skipsLockedRows,
+    boolean hasImmutableKeys)
     implements PlanNode {}

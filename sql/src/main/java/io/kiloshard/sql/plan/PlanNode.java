@@ -33,5 +33,6 @@ public sealed interface PlanNode
         RouteNode,
         RowSourceNode,
         SelectParametersNode,
+        SeparateStepsNode,
         SumShardsNode,
         WithNode {}

@@ -55,6 +55,7 @@ final class LocatePlanner {
             : statement.getAnalysis();
     String qualifier = analysis.root().getSources().getFirst().getQualifier();
     List<ResultColumn> columns = describeColumns(identity);
+    RowIdentity fixed = identity.isImmutable() ? identity : identity.keepShardKey();
     var rows = new StageBuilder.Rows(columns, types.length);
     return plain.withRoot(
         new LocateRowsNode(
@@ -71,15 +72,14 @@ final class LocatePlanner {
                 null),
             analysis.writes().isEmpty(),
             identity.table().hasTrait(Table.Trait.TRIGGERS),
-            identity.isImmutable(),
             restrictStatement(
                 analysis,
-                identity.formatMatch(qualifier, index -> "$" + (types.length + index + 1)),
+                fixed.formatMatch(qualifier, index -> "$" + (types.length + index + 1)),
                 types,
                 columns.stream().mapToInt(ResultColumn::typeOid)),
             restrictStatement(
                 analysis,
-                identity.formatMembership(qualifier, rows.formatQuery()),
+                fixed.formatMembership(qualifier, rows.formatQuery()),
                 types,
                 columns.stream().mapToInt(ResultColumn::getArrayType)),
             plain.root()));

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.LockedRows;
 import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
@@ -18,6 +19,7 @@ import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
 import io.kiloshard.sql.plan.RouteNode;
+import io.kiloshard.sql.plan.SeparateStepsNode;
 import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.rewrite.TimeDefaults;
@@ -38,9 +40,16 @@ record NodePlanner(StatementPlanner planner) {
 
   /** Returns the planning of {@code statement}, and asks no shard before that. */
   Supplier<Plan> matchStatement(ParsedStatement statement) {
-    return UntypedKeys.listCalls(statement.getAnalysis()).isEmpty()
-        ? matchTypedKeys(statement)
-        : () -> planUntypedKeys(statement);
+    Supplier<Plan> planning =
+        UntypedKeys.listCalls(statement.getAnalysis()).isEmpty()
+            ? matchTypedKeys(statement)
+            : () -> planUntypedKeys(statement);
+    return () -> {
+      Plan plan = planning.get();
+      return LockedRows.hasIndependentTargets(statement.getAnalysis())
+          ? plan.withRoot(new SeparateStepsNode(plan.root()))
+          : plan;
+    };
   }
 
   private Plan planUntypedKeys(ParsedStatement statement) {

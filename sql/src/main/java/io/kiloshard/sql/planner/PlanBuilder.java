@@ -106,7 +106,8 @@ final class PlanBuilder {
               item.descending(),
               item.nullsFirst()));
     }
-    return scatter.withMerge(new Merge(visibleCount, sortColumns, range, locking, lockCandidates));
+    return scatter.withMerge(
+        new Merge(visibleCount, sortColumns, range, locking, lockCandidates, false));
   }
 
   Step concatenateRows(Step scatter) {

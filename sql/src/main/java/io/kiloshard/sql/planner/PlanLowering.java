@@ -96,7 +96,8 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters, PlanningCo
           createUnlimitedBinding(merge.lockCandidates()),
           rows,
           merge.range(),
-          Lexer.tokenize(merge.locking()).stream().anyMatch(token -> token.is("locked")));
+          Lexer.tokenize(merge.locking()).stream().anyMatch(token -> token.is("locked")),
+          merge.hasImmutableKeys());
     }
     return merge.range().equals(LimitClause.ALL) ? rows : new LimitNode(rows, merge.range());
   }

@@ -50,6 +50,13 @@ record RowIdentity(Table table, List<Column> columns, boolean isDeferrable) {
     return columns.stream().allMatch(column -> KeyKind.findForColumn(table, column.name()) != null);
   }
 
+  /**
+   * Returns the first column, which in a sharded table is the shard key and can match many rows.
+   */
+  RowIdentity keepShardKey() {
+    return new RowIdentity(table, columns.subList(0, 1), isDeferrable);
+  }
+
   String formatSelectList(String qualifier) {
     return formatColumns(
         index -> formatColumn(qualifier, index) + " AS " + formatName(index), ", ");

@@ -172,9 +172,21 @@ final class ScatterPlanner {
       return null;
     }
     planner.recordLocks(block, anchor);
+    if (candidates != null
+        && block.getSources().stream().allMatch(ScatterPlanner::hasImmutableKey)) {
+      merged = merged.withMerge(requireNonNull(merged.merge()).withImmutableKeys());
+    }
     return block.getSubtreeSources().size() == 1 && !block.hasTrait(Trait.AGGREGATED)
         ? merged.asLookupOf(anchor.tables().getFirst())
         : merged;
+  }
+
+  private static boolean hasImmutableKey(Source source) {
+    Table table = requireNonNull(source.getTable());
+    RowIdentity identity = RowIdentity.findIdentity(table);
+    return table.findPrimaryKey().filter(key -> !table.isDeferrable(key)).isPresent()
+        && identity != null
+        && identity.isImmutable();
   }
 
   /** With the LIMIT on each shard, every shard would lock that many rows. */

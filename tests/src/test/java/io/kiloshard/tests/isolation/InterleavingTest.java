@@ -141,22 +141,17 @@ class InterleavingTest {
         "INSERT INTO orders (id, merchant_id) SELECT generate_series(1, %d), 7".formatted(rowCount),
         "BEGIN",
         holderSql);
-    // With the tolerance for clock rates, a commit this recent would count as concurrent.
-    Thread.sleep(500);
+
     var deletion =
         new FutureTask<>(() -> executeUpdate(rival, "DELETE FROM orders WHERE " + condition));
     Thread.startVirtualThread(deletion);
     Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
     Thread.sleep(1000);
-    // A row whose own key has changed is found only by a new snapshot.
-    boolean hasLaterRow = !holderSql.endsWith("line = 2");
-    if (hasLaterRow) {
-      executeSql(other, "INSERT INTO orders (id, merchant_id) VALUES (100, 7)");
-    }
+    executeSql(other, "INSERT INTO orders (id, merchant_id) VALUES (100, 7)");
     executeSql(holder, "COMMIT");
 
     assertThat(deletion.get()).isEqualTo(expectedCount);
-    assertThat(queryLong(other, "SELECT count(*) FROM orders")).isEqualTo(hasLaterRow ? 1 : 0);
+    assertThat(queryLong(other, "SELECT count(*) FROM orders")).isOne();
   }
 
   @ParameterizedTest
@@ -334,7 +329,6 @@ class InterleavingTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-write-changes-later-rows.md")
   void queuedDeleteKeepsALaterRow() throws Exception {
     executeSql(holder, "UPDATE savings SET visits = 7 WHERE id = " + firstKey);
     executeSql(holder, "BEGIN", Bank.formatUpdate("savings", firstKey, 0));

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement sees whole transactions in the steps that follow or contain its writes. */
 class WriteStepIsolationTest {
@@ -86,9 +85,19 @@ class WriteStepIsolationTest {
         connection -> assertThat(queryLong(connection, sql)).isZero());
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-write-step-sees-half-transaction.md")
-  void writeAfterLockOfSameTableSeesBothInsertsOrNone() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      SELECT id FROM entries WHERE id = %d FOR UPDATE         | DELETE FROM entries WHERE id = %d RETURNING 1
+      SELECT id FROM entries WHERE id = %d FOR UPDATE         | SELECT id FROM entries WHERE id = %d FOR SHARE
+      SELECT id FROM entries WHERE is_debit FOR UPDATE        | UPDATE entries SET is_debit = false WHERE NOT is_debit RETURNING 1
+      SELECT id FROM entries WHERE is_debit FOR UPDATE        | SELECT id FROM entries WHERE NOT is_debit LIMIT 9 FOR UPDATE
+      SELECT id FROM entries WHERE is_debit LIMIT 9 FOR SHARE | DELETE FROM entries WHERE NOT is_debit RETURNING 1
+      """)
+  void writeAfterLockOfSameTableSeesBothInsertsOrNone(String first, String second)
+      throws Exception {
     try (Connection holder = bank.openConnection(1)) {
       executeSql(
           holder,
@@ -99,10 +108,8 @@ class WriteStepIsolationTest {
           "SELECT FROM entries WHERE is_debit FOR UPDATE");
       var difference = new AtomicLong();
       String sql =
-          """
-          WITH d AS (SELECT id FROM entries WHERE id = %d FOR UPDATE), c AS (DELETE FROM entries WHERE id = %d RETURNING 1)
-          SELECT (SELECT count(*) FROM d) - (SELECT count(*) FROM c)"""
-              .formatted(bank.getKey(0), bank.getKey(1));
+          "WITH d AS (%s), c AS (%s) SELECT (SELECT count(*) FROM d) - (SELECT count(*) FROM c)"
+              .formatted(first.formatted(bank.getKey(0)), second.formatted(bank.getKey(1)));
       Future<?> statement =
           bank.startTask(0, connection -> difference.set(queryLong(connection, sql)));
       Polling.waitUntil("the statement waits", TestCluster.getShared()::hasLockWaiter);
@@ -139,6 +146,34 @@ class WriteStepIsolationTest {
           assertThat(queryLong(connection, sql)).isOne();
           executeSql(connection, "COMMIT");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "BEGIN; UPDATE accounts SET visits = 0 WHERE id = -1"})
+  void writesAfterWriteOfAlwaysLockedRowFinish(String preamble) throws Exception {
+    String sql =
+        """
+        WITH taken AS (UPDATE savings SET visits = visits + 1
+                       WHERE id = %1$d AND EXISTS (SELECT FROM accounts WHERE id = %2$d) RETURNING id)
+        UPDATE accounts SET visits = visits + (SELECT count(*) FROM taken) WHERE id = %3$d"""
+            .formatted(bank.getKey(0), bank.getKey(1), bank.getKey(2));
+    bank.runBeside(
+        connection -> {
+          executeSql(
+              connection,
+              "BEGIN",
+              Bank.formatUpdate("savings", bank.getKey(0), 1),
+              Bank.formatUpdate("accounts", bank.getKey(2), -1));
+          Thread.sleep(10);
+          executeSql(connection, "COMMIT");
+        },
+        5,
+        connection -> executeSql(connection, preamble, sql, "COMMIT"));
+
+    try (Connection connection = bank.openConnection(0)) {
+      assertThat(queryLong(connection, "SELECT sum(visits) FROM savings")).isEqualTo(5);
+      assertThat(queryLong(connection, "SELECT sum(visits) FROM accounts")).isEqualTo(5);
+    }
   }
 
   @Test

@@ -80,7 +80,6 @@ class HotRowTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "UPDATE hot_rows SET value = value + 1 WHERE id = 1 AND line < 2",
         "INSERT INTO hot_rows (value, line, id) VALUES (7, 1, 1) ON CONFLICT (id, line) DO UPDATE SET value = 0",
         "SELECT FROM hot_rows WHERE (id, line) = (1, 1) FOR NO KEY UPDATE"
       })
@@ -94,6 +93,26 @@ class HotRowTest {
     for (Future<?> waiter : waiters) {
       waiter.get();
     }
+  }
+
+  /** The first ones wait in PostgreSQL, where they have their snapshots. */
+  @Test
+  void waitersWithTheSameConditionLeaveBackendsFree() throws Exception {
+    var waiters = new ArrayList<Future<?>>();
+    for (int index = 0; index < WAITER_COUNT; index++) {
+      String sql = "UPDATE hot_rows SET value = value + 1 WHERE id = 1 AND line < 2";
+      waiters.add(index % 2 == 0 ? submitSql("BEGIN", sql, "COMMIT") : submitSql(sql));
+    }
+    waitUntil("a statement is queued", () -> hasWaiterOlderThan(1000));
+
+    assertThat(countLockWaits()).isBetween(1, 17);
+    submitSql("BEGIN", "UPDATE hot_rows SET value = 1 WHERE id = 1 AND line = 2", "COMMIT").get();
+    Sql.executeSql(holder, "COMMIT");
+    for (Future<?> waiter : waiters) {
+      waiter.get();
+    }
+    assertThat(Sql.queryLong(holder, "SELECT sum(value) FROM hot_rows"))
+        .isEqualTo(WAITER_COUNT + 2);
   }
 
   @Test

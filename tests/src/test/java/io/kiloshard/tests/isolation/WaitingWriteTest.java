@@ -1,0 +1,204 @@
+package io.kiloshard.tests.isolation;
+
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.executeUpdate;
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement that waits for a row runs once, and on the rows that matched when it began. */
+class WaitingWriteTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private Bank bank;
+  private Connection holder;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    bank = new Bank(cluster);
+    holder = bank.openConnection(0);
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    try (Connection connection = holder) {
+      executeSql(connection, "ROLLBACK", "DROP SCHEMA " + connection.getSchema() + " CASCADE");
+    }
+  }
+
+  /** The upsert draws a value before it waits. */
+  @Test
+  void queuedWriteRunsOnce() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE counters (id int PRIMARY KEY, value int, number serial)",
+        "INSERT INTO counters VALUES (1, 0, 0)");
+    executeSql(holder, "BEGIN", "SELECT FROM counters FOR UPDATE");
+    Bank.Task write =
+        connection ->
+            executeSql(
+                connection,
+                "BEGIN",
+                "INSERT INTO counters (id, value) VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET value = 1",
+                "COMMIT");
+    Future<?> head = startWaiter(write);
+    Future<?> queued = bank.startTask(0, write);
+    // Longer than the agent needs to probe the queued statement.
+    Thread.sleep(1000);
+    executeSql(holder, "COMMIT");
+    head.get();
+    queued.get();
+
+    assertThat(queryLong(holder, "SELECT nextval('counters_number_seq')")).isEqualTo(3);
+  }
+
+  /** Other commits on the same buckets reject the first attempts. */
+  @ParameterizedTest
+  @ValueSource(strings = {"merchant_id = 7", "merchant_id >= 7"})
+  void waitingDeleteBesideCommitsKeepsLaterRows(String condition) throws Exception {
+    createOrders();
+    bank.runBeside(
+        connection -> {
+          executeSql(connection, "BEGIN");
+          for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+            executeSql(
+                connection,
+                "UPDATE orders SET merchant_id = 0 WHERE line = 0 AND id = "
+                    + bank.getKey(shardIndex));
+          }
+          executeSql(connection, "COMMIT");
+        },
+        3,
+        _ -> {
+          executeSql(
+              holder,
+              "BEGIN",
+              "SELECT FROM orders WHERE line = 1 AND id = %d FOR UPDATE".formatted(bank.getKey(0)));
+          Future<?> deletion =
+              startWaiter(
+                  connection ->
+                      assertThat(executeUpdate(connection, "DELETE FROM orders WHERE " + condition))
+                          .isEqualTo(2));
+          waitForLongWaiters(1);
+          executeSql(holder, formatInsert(2, 7), "COMMIT");
+          deletion.get();
+          executeSql(holder, "UPDATE orders SET line = 1 WHERE line = 2");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"merchant_id = 7, 2", "merchant_id >= 7, 2", "merchant_id = 7 AND id = %d, 1"})
+  void secondWaiterKeepsLaterRows(String condition, int expectedCount) throws Exception {
+    createOrders();
+    executeSql(holder, "BEGIN", "SELECT FROM orders FOR UPDATE");
+    String sql = "UPDATE orders SET merchant_id = 7 WHERE " + condition.formatted(bank.getKey(0));
+    Bank.Task write =
+        connection -> assertThat(executeUpdate(connection, sql)).isEqualTo(expectedCount);
+    Future<?> head = startWaiter(write);
+    waitForLongWaiters(expectedCount);
+    Future<?> second = bank.startTask(0, write);
+    waitForLongWaiters(2 * expectedCount);
+    executeSql(holder, formatInsert(2, 7), "COMMIT");
+
+    assertThat(List.of(head, second)).allSatisfy(Future::get);
+  }
+
+  /** The holder inserts a row that sorts first, and takes the first candidate away. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      id       | merchant_id = 0 | 1
+      id, line | merchant_id = 0 | 1
+      id, line | line = 5        | 0
+      """)
+  void limitedLockReturnsNoLaterRow(String key, String change, int expectedShardIndex)
+      throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE orders (id int, line int, merchant_id int, rank int, PRIMARY KEY (%s)) WITH (shard_key = 'id')"
+            .formatted(key),
+        "INSERT INTO orders VALUES (%d, 1, 7, 1), (%d, 1, 7, 2)"
+            .formatted(bank.getKey(0), bank.getKey(1)),
+        "BEGIN",
+        "UPDATE orders SET %s WHERE rank = 1".formatted(change));
+    Future<?> query =
+        startWaiter(
+            connection ->
+                assertThat(
+                        queryRows(
+                            connection,
+                            "SELECT id FROM orders WHERE merchant_id = 7 ORDER BY rank LIMIT 1 FOR UPDATE"))
+                    .containsExactly(List.of(Integer.toString(bank.getKey(expectedShardIndex)))));
+    executeSql(
+        holder, "INSERT INTO orders VALUES (%d, 1, 7, 0)".formatted(bank.getKey(2)), "COMMIT");
+
+    query.get();
+  }
+
+  @Test void writeOfWholeEscrowTableHoldsNoCommitForLong() throws Exception {
+    executeSql(holder, "ALTER TABLE accounts ALTER balance SET (escrow = true)");
+    bank.runBeside(
+        connection -> {
+          int key = bank.getKey(0);
+          executeSql(
+              connection,
+              "BEGIN",
+              Bank.formatUpdate("accounts", key, -1),
+              Bank.formatUpdate("savings", bank.getKey(1), 1));
+          Thread.sleep(5);
+          executeSql(connection, "COMMIT");
+        },
+        10,
+        connection ->
+            executeSql(
+                connection,
+                "SET statement_timeout = '15s'",
+                "UPDATE accounts SET visits = (SELECT count(*) FROM savings)"));
+  }
+
+  /** Line 0 matches no statement, and line 1 matches all. */
+  private void createOrders() throws SQLException {
+    executeSql(
+        holder,
+        "CREATE TABLE orders (id int, line int, merchant_id int, PRIMARY KEY (id, line)) WITH (shard_key = 'id')",
+        formatInsert(0, 0),
+        formatInsert(1, 7));
+  }
+
+  private String formatInsert(int line, int merchantId) {
+    return "INSERT INTO orders VALUES (%d, %3$d, %4$d), (%2$d, %3$d, %4$d)"
+        .formatted(bank.getKey(0), bank.getKey(1), line, merchantId);
+  }
+
+  private Future<?> startWaiter(Bank.Task task) {
+    Future<?> outcome = bank.startTask(1, task);
+    Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
+    return outcome;
+  }
+
+  /** An attempt that validation rejects ends sooner. */
+  private void waitForLongWaiters(int count) {
+    Polling.waitUntil(
+        count + " statements have waited for 500 ms",
+        () ->
+            cluster
+                    .queryShards(
+                        "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%orders%' AND now() - query_start > '500 ms'")
+                    .size()
+                >= count);
+  }
+}
