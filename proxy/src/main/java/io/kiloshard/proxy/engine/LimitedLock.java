@@ -27,7 +27,7 @@ final class LimitedLock {
   private static final int PREFIX_GROWTH_FACTOR = 4;
 
   private final LongFunction<CompletableFuture<RowBatch>> candidateReader;
-private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
+  private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
   private final boolean skipsLockedRows;
   private final boolean hasImmutableKeys;
@@ -43,17 +43,20 @@ private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
    * Prepares to lock {@code rowCount} rows.
    *
    * @param candidateReader returns at most the given number of leading candidates
-   * @param unvalidatedReader does the same, and is not rejected by the commit that a lock has waited for
+   * @param unvalidatedReader does the same, and is not rejected by the commit that a lock has
+   *     waited for
    * @param rowLocker returns the complete results for those candidates that it could lock
    */
   LimitedLock(
       long rowCount,
       boolean skipsLockedRows,
       boolean hasImmutableKeys,
-      LongFunction<CompletableFuture<RowBatch>> candidateReader, LongFunction<CompletableFuture<RowBatch>> unvalidatedReader, Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
+      LongFunction<CompletableFuture<RowBatch>> candidateReader,
+      LongFunction<CompletableFuture<RowBatch>> unvalidatedReader,
+      Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
     this.candidateReader = candidateReader;
     this.unvalidatedReader = unvalidatedReader;
-this.rowLocker = rowLocker;
+    this.rowLocker = rowLocker;
     this.skipsLockedRows = skipsLockedRows;
     this.hasImmutableKeys = hasImmutableKeys;
     missingCount = rowCount;
@@ -125,7 +128,8 @@ this.rowLocker = rowLocker;
     Set<ByteBuffer> pending = Set.copyOf(listCandidates(pendingCandidates));
     long length =
         seenCandidates.size() + Math.min(missingCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
-    return unvalidatedReader.apply(length)
+    return unvalidatedReader
+        .apply(length)
         .thenAccept(
             rows -> {
               List<ByteBuffer> found = listCandidates(rows);

@@ -146,7 +146,11 @@ record LocateRowsOperator(
   private CompletableFuture<CommitWatch.Verdict> checkCommits(
       QueryContext context, Parameters parameters, RowBatch candidateKeys) {
     ShardGateway background =
-        context.getGateway().createBackgroundGateway().withSettings(Map.of("lock_timeout", "1")).withoutValidation();
+        context
+            .getGateway()
+            .createBackgroundGateway()
+            .withSettings(Map.of("lock_timeout", "1"))
+            .withoutValidation();
     return Futures.callSafely(
             () ->
                 requireNoNewCandidate(

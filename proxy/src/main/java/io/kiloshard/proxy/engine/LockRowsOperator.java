@@ -36,7 +36,12 @@ record LockRowsOperator(
                     skipsLockedRows,
                     hasImmutableKeys,
                     count -> readCandidates(results, results.getContext(), count),
- count -> readCandidates(results, SubstatementContext.createContext(context, results.getContext().getGateway().withoutValidation()), count),
+                    count ->
+                        readCandidates(
+                            results,
+                            SubstatementContext.createContext(
+                                context, results.getContext().getGateway().withoutValidation()),
+                            count),
                     batch -> lockCandidates(results, batch))
                 .lockRows()
                 .thenCompose(locked -> locker.mergeResults(locked, rows)));
@@ -52,7 +57,11 @@ record LockRowsOperator(
         locker.explain(context, candidates.bindUnknownRows(parameters)));
   }
 
-  private CompletableFuture<RowBatch> readCandidates(IntermediateResults results, QueryContext context, long rowCount) { return candidateRows .readRange(context,
+  private CompletableFuture<RowBatch> readCandidates(
+      IntermediateResults results, QueryContext context, long rowCount) {
+    return candidateRows
+        .readRange(
+            context,
             results.getParameters().withResultFormats(candidates.getResultFormats()),
             0,
             rowCount)

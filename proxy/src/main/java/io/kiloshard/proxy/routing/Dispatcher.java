@@ -55,7 +55,7 @@ final class Dispatcher {
   private final ReadValidator.Round round;
   private final RetryState retryState = new RetryState();
   private final CompletableFuture<Void> roundRejection = new CompletableFuture<>();
-private @Nullable ReadScope readScope;
+  private @Nullable ReadScope readScope;
   private @Nullable ShardCall lastCall;
   private @Nullable ShardStatement lastDescribed;
   private @Nullable Catalog compatibleCatalog;

@@ -47,12 +47,15 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ScatterGateway asOneRead() {
-    return ReadValidator.UNVALIDATED_KEY.equals(getReadKey()) ? this : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
+    return ReadValidator.UNVALIDATED_KEY.equals(getReadKey())
+        ? this
+        : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
   }
 
   @Override
   public ShardGateway withoutValidation() {
-    return new ScopedGateway(getSession(), getTransaction(), getSettings(), ReadValidator.UNVALIDATED_KEY);
+    return new ScopedGateway(
+        getSession(), getTransaction(), getSettings(), ReadValidator.UNVALIDATED_KEY);
   }
 
   @Override

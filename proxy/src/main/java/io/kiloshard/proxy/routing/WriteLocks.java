@@ -32,7 +32,6 @@ final class WriteLocks {
     return writes.size();
   }
 
-  
   CompletableFuture<Void> lockRows(SessionGateway session, Transaction transaction) {
     return Futures.runSequentially(
         writes,
@@ -40,7 +39,8 @@ final class WriteLocks {
           ShardCall call = LockCalls.createCall(write.call(), session.getCatalog());
           return call == null
               ? CompletableFuture.allOf()
-              : new ScopedGateway(session, transaction, write.settings()).withoutValidation()
+              : new ScopedGateway(session, transaction, write.settings())
+                  .withoutValidation()
                   .scatterCall(write.buckets(), _ -> call)
                   .thenCompose(
                       parts -> Futures.runSequentially(parts, part -> discardRows(part.result())));

@@ -1,10 +1,10 @@
 package io.kiloshard.proxy.routing;
 
-import java.util.concurrent.CompletableFuture;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transport.ShardClient;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +18,20 @@ final class WriteValidation {
   private final StatementState statement;
   private final ReadValidator.Round round;
 
-/** Completes when another call of the round has been rejected. */
-private final CompletableFuture<Void> roundRejection;
+  /** Completes when another call of the round has been rejected. */
+  private final CompletableFuture<Void> roundRejection;
 
   /** Null until the shard has reported the snapshot. */
   private @Nullable Boolean isAccepted;
 
   private boolean isRunning;
 
-  WriteValidation(ShardClient client, StatementState statement, ReadValidator.Round round, CompletableFuture<Void> roundRejection) {
-this.roundRejection = roundRejection;
+  WriteValidation(
+      ShardClient client,
+      StatementState statement,
+      ReadValidator.Round round,
+      CompletableFuture<Void> roundRejection) {
+    this.roundRejection = roundRejection;
     this.client = client;
     this.statement = statement;
     this.round = round;
@@ -47,7 +51,7 @@ this.roundRejection = roundRejection;
                 client
                     .sendRequest(new ShardRequest.AwaitSnapshot(shardId, transactionId))
                     .thenAccept(this::validateSnapshot);
-roundRejection.thenRun(this::cancelWrite);
+                roundRejection.thenRun(this::cancelWrite);
               }
             });
   }

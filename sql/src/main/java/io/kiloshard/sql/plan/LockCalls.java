@@ -23,14 +23,15 @@ public final class LockCalls {
   public static @Nullable ShardCall createCall(ShardCall call, Catalog catalog) {
     ShardStatement statement = call.statement();
     Effects effects = statement.effects();
-    
+
     String sql =
-        effects.hasFlag(Effects.Flag.PLANNED)
-                
-                && call.executionCount() == 1
+        effects.hasFlag(Effects.Flag.PLANNED) && call.executionCount() == 1
             ? formatQuery(statement.sql())
             : null;
-    if (sql == null || Lexer.tokenize(sql).stream().anyMatch(token -> token.isIdentifier() && catalog.findRoutine(token.value()).isPresent())) {
+    if (sql == null
+        || Lexer.tokenize(sql).stream()
+            .anyMatch(
+                token -> token.isIdentifier() && catalog.findRoutine(token.value()).isPresent())) {
       return null;
     }
     // A shard cannot infer the type of a parameter that the query does not use.

@@ -149,7 +149,8 @@ class WaitingWriteTest {
     query.get();
   }
 
-  @Test void writeOfWholeEscrowTableHoldsNoCommitForLong() throws Exception {
+  @Test
+  void writeOfWholeEscrowTableHoldsNoCommitForLong() throws Exception {
     executeSql(holder, "ALTER TABLE accounts ALTER balance SET (escrow = true)");
     bank.runBeside(
         connection -> {
