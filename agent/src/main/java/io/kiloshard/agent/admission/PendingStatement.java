@@ -72,6 +72,9 @@ public final class PendingStatement extends PendingRequest {
   /** The proxy's request for the time of that commit, until it has its reply. */
   private @Nullable PendingRequest snapshotRequest;
 
+  /** The start of the newest commit in that snapshot. */
+  private @Nullable Long commitStartNanos;
+
   /** The start of the wait that the queue timeout applies to. */
   public long waitStartNanos = receivedNanos;
 
@@ -210,8 +213,7 @@ public final class PendingStatement extends PendingRequest {
     } else if (awaitsSnapshot()) {
       snapshotRequest = awaiting;
     } else {
-      awaiting.completeWithReply(
-          Completed.ofCommand("", 0).withQuietNanos(measureQuietNanos(scope)));
+      awaiting.completeWithReply(describeSnapshot(Completed.ofCommand("", 0), scope));
     }
   }
 
@@ -227,7 +229,10 @@ public final class PendingStatement extends PendingRequest {
     }
     if (cut == null) {
       long quietNanos = isolation.measureQuietNanos(getFootprint(), scope);
-      lastCommitNanos = System.nanoTime() - quietNanos;
+      long ageNanos = isolation.measureCommitAgeNanos(getFootprint());
+      long nowNanos = System.nanoTime();
+      lastCommitNanos = nowNanos - quietNanos;
+      commitStartNanos = nowNanos - ageNanos;
     } else {
       hasCutSnapshot = cut.isHolding();
       if (scope.isLastStep()) {
@@ -246,8 +251,21 @@ public final class PendingStatement extends PendingRequest {
     profile.recordReply(reply);
     ReadScope scope = request.readScope();
     return scope != null && reply instanceof Completed completed
-        ? completed.withQuietNanos(measureQuietNanos(scope))
+        ? describeSnapshot(completed, scope)
         : reply;
+  }
+
+  private Completed describeSnapshot(Completed reply, ReadScope scope) {
+    return reply.withQuietNanos(measureQuietNanos(scope)).withCommitAge(measureCommitAgeNanos());
+  }
+
+  private long measureCommitAgeNanos() {
+    if (cut != null) {
+      return ShardReply.NO_COMMIT;
+    }
+    return commitStartNanos != null
+        ? System.nanoTime() - commitStartNanos
+        : isolation.measureCommitAgeNanos(getFootprint());
   }
 
   private long measureQuietNanos(ReadScope scope) {

@@ -77,6 +77,10 @@ final class Dispatcher {
     return client;
   }
 
+  ReadValidator getValidator() {
+    return statement.reads;
+  }
+
   /** Announces the parts of a scatter, and later those that replace a redirected one. */
   void recordParts(List<Assignment> parts) {
     round.recordParts(parts);
@@ -138,39 +142,47 @@ final class Dispatcher {
   private CompletableFuture<Optional<Result>> executeIn(
       @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
     boolean writes = call.statement().access() != Access.READ;
+    var read = new CommitOrderCheck.Read(shardId, buckets, call.statement().effects());
+    statement.reads.recordRead(round, read);
     WriteValidation writeValidation =
-        writes && owner != null && readScope != null ? prepareValidation(buckets, call) : null;
+        writes && owner != null && readScope != null ? prepareValidation(read, call) : null;
     return sendExecute(owner, shardId, buckets, call, writeValidation)
         .thenCompose(
             reply -> {
-              boolean isValidWrite =
-                  writeValidation != null && writeValidation.validateReply(reply);
-              return switch (reply) {
-                case ShardReply.Completed completed -> {
-                  Result result = session.convertReply(owner, shardId, call.rowLimit(), completed);
-                  if (writes) {
-                    statement.reads.recordWriteResult(round, call.statement(), result);
-                  }
-                  yield finishResult(
-                      result,
-                      writeValidation != null
-                          ? isValidWrite
-                          : readScope == null
-                              || statement.reads.acceptsReply(round, completed.quietNanos()));
+              if (reply instanceof ShardReply.Completed completed) {
+                Result result = session.convertReply(owner, shardId, call.rowLimit(), completed);
+                if (writes) {
+                  statement.reads.recordWriteResult(round, call.statement(), result);
                 }
-                case NotExecuted refusal
-                    when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
-                    executeWithPortal(shardId, buckets, call);
-                default ->
-                    prepareRetry(shardId, buckets, writes, reply).thenApply(_ -> Optional.empty());
-              };
+                return (writeValidation != null
+                        ? writeValidation.validateReply(completed)
+                        : validateReply(read, completed))
+                    .thenCompose(
+                        isValid ->
+                            isValid
+                                ? CompletableFuture.completedFuture(Optional.of(result))
+                                : rejectResult(result));
+              }
+              if (writeValidation != null) {
+                writeValidation.finishCall();
+              }
+              return reply instanceof NotExecuted refusal
+                      && refusal.reason() == Reason.NEEDS_PORTAL
+                      && owner == null
+                  ? executeWithPortal(shardId, buckets, call)
+                  : prepareRetry(shardId, buckets, writes, reply).thenApply(_ -> Optional.empty());
             });
   }
 
-  private @Nullable WriteValidation prepareValidation(BucketSet buckets, ShardCall call) {
-    statement.reads.recordValidatedWrite(buckets, call, settings);
+  private @Nullable WriteValidation prepareValidation(CommitOrderCheck.Read read, ShardCall call) {
+    statement.reads.recordValidatedWrite(read.buckets(), call, settings);
     return round.canBeRejected || round.key instanceof CommitWatch
-        ? new WriteValidation(client, statement, round, roundRejection)
+        ? new WriteValidation(
+            client,
+            statement,
+            round.key instanceof CommitWatch watch ? watch : null,
+            reply -> validateReply(read, reply),
+            roundRejection)
         : null;
   }
 
@@ -274,10 +286,17 @@ final class Dispatcher {
             });
   }
 
-  private static CompletableFuture<Optional<Result>> finishResult(Result result, boolean isValid) {
-    if (isValid) {
-      return CompletableFuture.completedFuture(Optional.of(result));
+  private CompletableFuture<Boolean> validateReply(
+      CommitOrderCheck.Read read, ShardReply.Completed reply) {
+    if (readScope == null) {
+      return CompletableFuture.completedFuture(true);
     }
+    return statement.reads.acceptsReply(round, reply.quietNanos())
+        ? statement.reads.checkCommitOrder(round, read, reply.commitAgeNanos())
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private static CompletableFuture<Optional<Result>> rejectResult(Result result) {
     Result.Continuation portal = result.continuation();
     return (portal == null ? CompletableFuture.allOf() : portal.close())
         .thenCompose(_ -> CompletableFuture.failedFuture(new ReadConflictException()));

@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the calls of one attempt at a READ COMMITTED statement see each transaction whole or not at
- * all. They normally read the current state, and are rejected if such a transaction committed
- * meanwhile. A later attempt then reads a cut. See docs/isolation.md.
+ * all, and no commit without the earlier ones. They normally read the current state, and are
+ * rejected if a commit may have prevented that. A later attempt then reads a cut. See
+ * docs/isolation.md.
  */
 final class ReadValidator {
   private static final int MIN_HOLD_MILLIS = 100;
@@ -79,7 +80,8 @@ final class ReadValidator {
     }
 
     void recordParts(List<Assignment> parts) {
-      isRedirected = !shardIds.isEmpty();
+      // An only part that is sent again as a whole has had no effect.
+      isRedirected |= shardIds.size() > 1 || !shardIds.isEmpty() && parts.size() > 1;
       if (!isRedirected) {
         firstParts = parts;
         shardIds = parts.stream().map(Assignment::shardId).toList();
@@ -138,15 +140,37 @@ final class ReadValidator {
   private @Nullable WriteLocks earlierWriteLocks;
 
   private boolean skipsLockedRows;
+
+  /** Set once an attempt was rejected because it did not lock the existing keys that it found. */
+  private boolean locksExistingKeys;
+
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
   private boolean writesAfterWrite;
   private int savepointIndex = NO_SAVEPOINT;
 
+  /** Null unless a {@link StatementRetry} runs the attempt. */
+  private SessionGateway.@Nullable EffectMark startMark;
+
+  /** Null before the first validated call or page. */
+  private @Nullable CommitOrderCheck order;
+
+  /** Set while the only round is a page, which calls with its key replace. */
+  private @Nullable Object pageKey;
+
+  /** The calls with this key select only rows of {@link #partitionHash}. */
+  private @Nullable Object partitionKey;
+
+  private long partitionHash;
+
   ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
     this.session = session;
     this.plan = plan;
     client = session.getClient();
+  }
+
+  void enableRepetition() {
+    startMark = session.markEffects();
   }
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
@@ -155,6 +179,12 @@ final class ReadValidator {
       return null;
     }
     if (round.scope != null) {
+      if (round.isRedirected
+          && !round.canBeRejected
+          && call.statement().access() != ShardStatement.Access.READ) {
+        round.canBeRejected = true;
+        createSavepoint(round.transaction);
+      }
       return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
     }
     ShardStatement statement = call.statement();
@@ -257,8 +287,17 @@ final class ReadValidator {
     }
   }
 
-  /** Adopts the writes of the earlier attempt that got furthest. */
-  void adoptWriteLocks(ReadValidator previous) {
+  boolean maySkipKeyLocks() {
+    return !locksExistingKeys && canRepeatAttempt();
+  }
+
+  void requireKeyLocks() {
+    locksExistingKeys = true;
+  }
+
+  /** Adopts the locks that earlier attempts needed: the writes of the one that got furthest. */
+  void adoptLocks(ReadValidator previous) {
+    locksExistingKeys = previous.locksExistingKeys;
     WriteLocks earlier = previous.earlierWriteLocks;
     earlierWriteLocks =
         earlier != null && earlier.getWriteCount() > previous.writeLocks.getWriteCount()
@@ -280,6 +319,7 @@ final class ReadValidator {
       return;
     }
     if (isComplete && result.getAffectedRowCount() == 1 && roundCount == 0) {
+      order = null;
       startNanos = System.nanoTime();
     } else {
       addRound(round.key, statement);
@@ -291,10 +331,72 @@ final class ReadValidator {
   boolean admitPage(@Nullable Object key, ShardStatement statement) {
     boolean isFirstStep = earlierTables.isEmpty() && (roundCount == 0 || replacesLastRound(key));
     if (plan == null && isFirstStep) {
+      pageKey = roundCount == 0 ? key : null;
       addRound(key, statement);
+      getOrderCheck().recordPage();
       return true;
     }
     return false;
+  }
+
+  /** Returns the check of the page just admitted, or null if it must agree only with itself. */
+  @Nullable CommitOrderCheck findEarlierOrderCheck() {
+    return roundCount > 1 ? order : null;
+  }
+
+  void restrictToPartition(@Nullable Object key, long hash) {
+    partitionKey = key;
+    partitionHash = hash;
+  }
+
+  /** Must precede each call that {@link #admitCall} has admitted. */
+  void recordRead(Round round, CommitOrderCheck.Read read) {
+    if (round.ownValidator != null) {
+      round.ownValidator.getOrderCheck().recordRead(read);
+    } else if (round.scope != null || round.expectsKeyedRow) {
+      if (round.key.equals(pageKey)) {
+        order = null;
+      }
+      pageKey = null;
+      getOrderCheck().recordRead(read);
+    }
+  }
+
+  /**
+   * Completes with whether the reply to {@code read} shows commits in the order in which they
+   * happened.
+   */
+  CompletableFuture<Boolean> checkCommitOrder(
+      Round round, CommitOrderCheck.Read read, long commitAgeNanos) {
+    CommitOrderCheck check = (round.ownValidator == null ? this : round.ownValidator).order;
+    // After an abandoned cut, every attempt would wait for a row, and then meet newer commits.
+    boolean isExempt =
+        round.scope == null
+            || hasAbandonedCut
+            || !canRepeatAttempt()
+            || round.ownValidator == null
+                && roundCount == 1
+                && round.shardIds.size() <= 1
+                && !round.isRedirected;
+    return isExempt || check == null
+        ? completedFuture(true)
+        : check.checkReply(read, commitAgeNanos);
+  }
+
+  /** Whether a rejection would lead to another attempt, and not to an error. */
+  boolean canRepeatAttempt() {
+    SessionGateway.EffectMark mark = session.markEffects();
+    return startMark != null
+        && (savepointIndex == NO_SAVEPOINT
+            ? mark.equals(startMark)
+            : mark.irreversibleCount() == startMark.irreversibleCount());
+  }
+
+  private CommitOrderCheck getOrderCheck() {
+    if (order == null) {
+      order = new CommitOrderCheck(session);
+    }
+    return order;
   }
 
   /** Whether the reply to a call of {@code round} is consistent with the statement's other ones. */
@@ -323,6 +425,7 @@ final class ReadValidator {
   /** Validates the following rounds as if they began the statement. None may be in progress. */
   void forgetRounds() {
     releaseCut();
+    order = null;
     startNanos = System.nanoTime();
     tables = TableSet.EMPTY;
     earlierTables = TableSet.EMPTY;
@@ -476,6 +579,7 @@ final class ReadValidator {
             || current != null && current.hasSeveralRounds();
     TableSet scopeTables = tables;
     BucketSet scopeBuckets = buckets;
+    Long scopePartitionHash = round.key.equals(partitionKey) ? partitionHash : null;
     TableSet scopeEarlierTables = earlierTables;
     boolean isLastStep =
         current == null || !current.hasSeveralRounds() || writes && current.heldWriteMillis() == 0;
@@ -492,7 +596,13 @@ final class ReadValidator {
             source == null ? completedFuture(0L) : source.thenApply(Cut::getId), (_, id) -> id)
         .thenApply(
             cutId ->
-                new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep, scopeBuckets));
+                new ReadScope(
+                    scopeTables,
+                    scopeEarlierTables,
+                    cutId,
+                    isLastStep,
+                    scopeBuckets,
+                    scopePartitionHash));
   }
 
   private void addRound(@Nullable Object key, ShardStatement statement) {
@@ -523,6 +633,7 @@ final class ReadValidator {
         current.hasSeveralRounds() || round.shardIds.isEmpty()
             ? client.listOwnerShardIds()
             : round.shardIds;
+    client.getView().recordStatementCut();
     boolean isBrief = current.briefHoldMillis() > 0;
     heldShardIds =
         shardIds.stream()
@@ -574,6 +685,12 @@ final class ReadValidator {
   }
 
   private static ReadScope repeatScope(ReadScope scope) {
-    return new ReadScope(scope.tables(), scope.tables(), scope.cutId(), scope.isLastStep());
+    return new ReadScope(
+        scope.tables(),
+        scope.tables(),
+        scope.cutId(),
+        scope.isLastStep(),
+        BucketSet.ALL,
+        scope.partitionHash());
   }
 }

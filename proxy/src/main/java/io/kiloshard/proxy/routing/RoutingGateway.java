@@ -232,6 +232,11 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public void restrictToPartition(long partitionHash) {
+    getSession().getStatement().reads.restrictToPartition(getReadKey(), partitionHash);
+  }
+
+  @Override
   public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
     return getClient().runPageFallback(read);
   }
@@ -309,6 +314,21 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public void forgetReads() {
     getSession().getStatement().reads.forgetRounds();
+  }
+
+  @Override
+  public boolean maySkipKeyLocks() {
+    return getSession().getStatement().reads.maySkipKeyLocks();
+  }
+
+  @Override
+  public void requireKeyLocks() {
+    getSession().getStatement().reads.requireKeyLocks();
+  }
+
+  @Override
+  public int getDeadlockCount() {
+    return getSession().getStatement().deadlockCount;
   }
 
   @Override

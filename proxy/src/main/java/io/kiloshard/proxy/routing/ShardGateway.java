@@ -135,6 +135,18 @@ public interface ShardGateway extends ScatterGateway {
   /** Must be called after each step whose result later steps read. */
   void finishStep();
 
+  /**
+   * Whether the statement can still be repeated, and no attempt has called {@link
+   * #requireKeyLocks}.
+   */
+  boolean maySkipKeyLocks();
+
+  /** Makes the next attempts lock the existing global unique keys that they find. */
+  void requireKeyLocks();
+
+  /** Returns how often a deadlock has made the statement repeat a lock on all shards. */
+  int getDeadlockCount();
+
   /** Lets a {@link ReadConflictException} undo the writes that the statement makes from now on. */
   void makeWritesUndoable();
 

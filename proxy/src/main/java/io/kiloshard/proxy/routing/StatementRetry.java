@@ -41,9 +41,10 @@ final class StatementRetry<T> {
     attemptCount++;
     StatementState statement = session.startAttempt(plan);
     if (previousReads != null) {
-      statement.reads.adoptWriteLocks(previousReads);
+      statement.reads.adoptLocks(previousReads);
     }
     previousReads = statement.reads;
+    statement.reads.enableRepetition();
     return Futures.callSafely(attempt)
         .handle(
             (result, failure) -> {

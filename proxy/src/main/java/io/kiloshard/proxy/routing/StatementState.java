@@ -37,6 +37,9 @@ final class StatementState {
   /** See {@link SessionGateway#allowNewerCatalogs}. */
   boolean allowsNewerCatalogs;
 
+  /** See {@link ShardGateway#getDeadlockCount}. */
+  int deadlockCount;
+
   final LoadShedder.WaitPermit waitPermit = new LoadShedder.WaitPermit();
 
   @Nullable SqlException cancellation;

@@ -5,6 +5,7 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,31 +17,34 @@ final class WriteValidation {
 
   private final ShardClient client;
   private final StatementState statement;
-  private final ReadValidator.Round round;
+  private final @Nullable CommitWatch watch;
+  private final Function<ShardReply.Completed, CompletableFuture<Boolean>> validator;
 
   /** Completes when another call of the round has been rejected. */
   private final CompletableFuture<Void> roundRejection;
 
   /** Null until the shard has reported the snapshot. */
-  private @Nullable Boolean isAccepted;
+  private @Nullable CompletableFuture<Boolean> earlyVerdict;
 
   private boolean isRunning;
 
   WriteValidation(
       ShardClient client,
       StatementState statement,
-      ReadValidator.Round round,
+      @Nullable CommitWatch watch,
+      Function<ShardReply.Completed, CompletableFuture<Boolean>> validator,
       CompletableFuture<Void> roundRejection) {
-    this.roundRejection = roundRejection;
     this.client = client;
     this.statement = statement;
-    this.round = round;
+    this.watch = watch;
+    this.validator = validator;
+    this.roundRejection = roundRejection;
   }
 
   /** Must be called when the write is sent, so that no other request of its part is running. */
   void startTimer(int shardId, TransactionId transactionId) {
     isRunning = true;
-    if (round.key instanceof CommitWatch watch) {
+    if (watch != null) {
       watch.recordWrite(statement::rejectAttempt);
     }
     client
@@ -56,30 +60,35 @@ final class WriteValidation {
             });
   }
 
-  /** Returns whether the write is consistent with the statement's other calls. */
-  boolean validateReply(ShardReply reply) {
-    boolean wasRunning = isRunning;
-    isRunning = false;
-    if (isAccepted == null) {
-      isAccepted =
-          reply instanceof ShardReply.Completed completed
-              && statement.reads.acceptsReply(round, completed.quietNanos());
-      if (wasRunning && round.key instanceof CommitWatch watch) {
-        watch.recordSnapshot(/* isSlow= */ false);
-      }
+  /** Completes with whether the write is consistent with the statement's other calls. */
+  CompletableFuture<Boolean> validateReply(ShardReply.Completed reply) {
+    CompletableFuture<Boolean> verdict =
+        earlyVerdict != null ? earlyVerdict : validator.apply(reply);
+    finishCall();
+    return verdict;
+  }
+
+  /** Must be called for any other reply. */
+  void finishCall() {
+    if (isRunning && earlyVerdict == null && watch != null) {
+      watch.recordSnapshot(/* isSlow= */ false);
     }
-    return isAccepted;
+    isRunning = false;
   }
 
   private void validateSnapshot(ShardReply reply) {
     if (!isRunning || !(reply instanceof ShardReply.Completed report)) {
       return;
     }
-    isAccepted = statement.reads.acceptsReply(round, report.quietNanos());
-    if (round.key instanceof CommitWatch watch) {
+    earlyVerdict = validator.apply(report);
+    earlyVerdict.thenAccept(
+        isValid -> {
+          if (!isValid) {
+            cancelWrite();
+          }
+        });
+    if (watch != null) {
       watch.recordSnapshot(/* isSlow= */ true);
-    } else if (!isAccepted) {
-      cancelWrite();
     }
   }
 
