@@ -62,7 +62,8 @@ final class ModifyReferenceOperator implements Operator {
         new ShardCall(
             homeStatement,
             parameters.withBinaryColumns(
-                visibleColumnCount, visibleColumnCount + plan.getColumnCount()));
+                visibleColumnCount,
+                visibleColumnCount + plan.getColumnCount() + (plan.isInQuery() ? 1 : 0)));
     return tryShareTransaction(context, call)
         .thenCompose(
             shared ->
@@ -141,6 +142,7 @@ final class ModifyReferenceOperator implements Operator {
         .filter(
             session ->
                 !context.isSubstatement()
+                    && !plan.isInQuery()
                     && table.canShareCommit()
                     && !plan.mayUseSequence()
                     && RoutedCall.isReplayable(homeStatement, session.getCatalog()))
@@ -155,7 +157,20 @@ final class ModifyReferenceOperator implements Operator {
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
+  /** Returns the number of rows before the changed ones. */
+  private int countQueryRows(Result result) {
+    return !plan.isInQuery()
+        ? 0
+        : (int)
+            result.rows().decodeRows().stream().filter(row -> row[row.length - 1][0] == 0).count();
+  }
+
   private Result keepVisibleColumns(Result result) {
+    if (plan.isInQuery()) {
+      return Result.ofRows(
+          RowBatchBuilder.keepColumns(
+              result.rows().sliceRows(0, countQueryRows(result)), visibleColumnCount));
+    }
     return new Result(
         visibleColumnCount == 0
             ? RowBatch.EMPTY
@@ -173,6 +188,7 @@ final class ModifyReferenceOperator implements Operator {
             .flatMap(
                 result ->
                     result.rows().decodeRows().stream()
+                        .skip(countQueryRows(result))
                         .gather(
                             Gatherers.windowFixed(VALUES_PER_STATEMENT / plan.getColumnCount())))
             .map(this::createApplyCall)
@@ -193,7 +209,10 @@ final class ModifyReferenceOperator implements Operator {
   private ShardCall createApplyCall(List<byte[][]> rows) {
     byte[][] values =
         rows.stream()
-            .flatMap(row -> Arrays.stream(row, visibleColumnCount, row.length))
+            .flatMap(
+                row ->
+                    Arrays.stream(
+                        row, visibleColumnCount, visibleColumnCount + plan.getColumnCount()))
             .toArray(byte[][]::new);
     short[] formats = new short[values.length];
     for (int index = 0; index < formats.length; index++) {

@@ -6,6 +6,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.KeyKind;
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.syntax.Assignment;
 import io.kiloshard.sql.syntax.Expression;
@@ -34,7 +35,7 @@ public final class WriteGuard {
             "writing to system relation " + target.getQualifier() + " is not supported",
             "Use SET or a DDL statement.");
       }
-      if (write != analysis.root()) {
+      if (write != analysis.root() && write != ReferenceEntries.findWriteInQuery(analysis)) {
         checkWriteInWith(write.getStatement(), table);
       }
       for (Assignment assignment : write.getStatement().getAssignments()) {
