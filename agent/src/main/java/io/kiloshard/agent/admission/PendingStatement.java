@@ -69,6 +69,9 @@ public final class PendingStatement extends PendingRequest {
   /** The time of the last commit that concerns a write's snapshot, once it has taken that. */
   private @Nullable Long lastCommitNanos;
 
+  /** The proxy's request for the time of that commit, until it has its reply. */
+  private @Nullable PendingRequest snapshotRequest;
+
   /** The start of the newest commit in that snapshot. */
   private @Nullable Long commitStartNanos;
 
@@ -185,12 +188,33 @@ public final class PendingStatement extends PendingRequest {
     if (cut != null) {
       return cut.getSnapshotName() == null && hasCutSnapshot == null;
     }
+    return isValidatedWrite() && lastCommitNanos == null;
+  }
+
+  /** Whether the proxy compares the snapshot of this write or lock with those of other calls. */
+  boolean isValidatedWrite() {
     // A pipeline's later statements must also see the commits that this one has waited for.
     ReadScope scope = request.readScope();
-    return mayWrite()
-        && scope != null
-        && lastCommitNanos == null
-        && !scope.equals(ReadScope.ALL_COMMITS);
+    return mayWrite() && scope != null && !scope.equals(ReadScope.ALL_COMMITS);
+  }
+
+  /** Gives up a cut that holds commits, for which the statement is about to wait. */
+  public void endCutHold() {
+    if (cut != null) {
+      cut.endHold();
+    }
+  }
+
+  /** Answers {@code awaiting} once the statement has its snapshot, or has ended. */
+  public void reportSnapshot(PendingRequest awaiting) {
+    ReadScope scope = request.readScope();
+    if (scope == null || !isValidatedWrite() || isFinished() || snapshotRequest != null) {
+      awaiting.completeWithReply(IsolationCheck.SNAPSHOT_LOST);
+    } else if (awaitsSnapshot()) {
+      snapshotRequest = awaiting;
+    } else {
+      awaiting.completeWithReply(describeSnapshot(Completed.ofCommand("", 0), scope));
+    }
   }
 
   public boolean readsCut() {
@@ -215,6 +239,11 @@ public final class PendingStatement extends PendingRequest {
         cut.endHold();
       }
     }
+    PendingRequest awaiting = snapshotRequest;
+    snapshotRequest = null;
+    if (awaiting != null) {
+      reportSnapshot(awaiting);
+    }
   }
 
   @Override
@@ -222,8 +251,12 @@ public final class PendingStatement extends PendingRequest {
     profile.recordReply(reply);
     ReadScope scope = request.readScope();
     return scope != null && reply instanceof Completed completed
-        ? completed.withQuietNanos(measureQuietNanos(scope)).withCommitAge(measureCommitAgeNanos())
+        ? describeSnapshot(completed, scope)
         : reply;
+  }
+
+  private Completed describeSnapshot(Completed reply, ReadScope scope) {
+    return reply.withQuietNanos(measureQuietNanos(scope)).withCommitAge(measureCommitAgeNanos());
   }
 
   private long measureCommitAgeNanos() {
@@ -340,6 +373,9 @@ public final class PendingStatement extends PendingRequest {
       }
     }
     finishBatchedCommit();
+    if (snapshotRequest != null) {
+      snapshotRequest.completeWithReply(IsolationCheck.SNAPSHOT_LOST);
+    }
     if (ticket != null) {
       ticket.release();
     }

@@ -54,6 +54,7 @@ final class Dispatcher {
   private final SessionSettings settings;
   private final ReadValidator.Round round;
   private final RetryState retryState = new RetryState();
+  private final CompletableFuture<Void> roundRejection = new CompletableFuture<>();
   private @Nullable ReadScope readScope;
   private @Nullable ShardCall lastCall;
   private @Nullable ShardStatement lastDescribed;
@@ -143,36 +144,61 @@ final class Dispatcher {
     boolean writes = call.statement().access() != Access.READ;
     var read = new CommitOrderCheck.Read(shardId, buckets, call.statement().effects());
     statement.reads.recordRead(round, read);
-    return sendExecute(owner, shardId, buckets, call)
+    WriteValidation writeValidation =
+        writes && owner != null && readScope != null ? prepareValidation(read, call) : null;
+    return sendExecute(owner, shardId, buckets, call, writeValidation)
         .thenCompose(
-            reply ->
-                switch (reply) {
-                  case ShardReply.Completed completed -> {
-                    Result result =
-                        session.convertReply(owner, shardId, call.rowLimit(), completed);
-                    if (writes) {
-                      statement.reads.recordWriteResult(round, call.statement(), result);
-                    }
-                    yield validateResult(result, read, completed);
-                  }
-                  case NotExecuted refusal
-                      when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
-                      executeWithPortal(shardId, buckets, call);
-                  default ->
-                      prepareRetry(shardId, buckets, writes, reply)
-                          .thenApply(_ -> Optional.empty());
-                });
+            reply -> {
+              if (reply instanceof ShardReply.Completed completed) {
+                Result result = session.convertReply(owner, shardId, call.rowLimit(), completed);
+                if (writes) {
+                  statement.reads.recordWriteResult(round, call.statement(), result);
+                }
+                return (writeValidation != null
+                        ? writeValidation.validateReply(completed)
+                        : validateReply(read, completed))
+                    .thenCompose(
+                        isValid ->
+                            isValid
+                                ? CompletableFuture.completedFuture(Optional.of(result))
+                                : rejectResult(result));
+              }
+              if (writeValidation != null) {
+                writeValidation.finishCall();
+              }
+              return reply instanceof NotExecuted refusal
+                      && refusal.reason() == Reason.NEEDS_PORTAL
+                      && owner == null
+                  ? executeWithPortal(shardId, buckets, call)
+                  : prepareRetry(shardId, buckets, writes, reply).thenApply(_ -> Optional.empty());
+            });
+  }
+
+  private @Nullable WriteValidation prepareValidation(CommitOrderCheck.Read read, ShardCall call) {
+    statement.reads.recordValidatedWrite(read.buckets(), call, settings);
+    return round.canBeRejected || round.key instanceof CommitWatch
+        ? new WriteValidation(
+            client,
+            statement,
+            round.key instanceof CommitWatch watch ? watch : null,
+            reply -> validateReply(read, reply),
+            roundRejection)
+        : null;
   }
 
   /** Sends a call of a {@link GroupAttempt}, which interprets the reply itself. */
   CompletableFuture<ShardReply> sendOnce(int shardId, BucketSet buckets, ShardCall call) {
     readScope = ReadScope.ALL_COMMITS;
     return sendExecute(
-        needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call);
+        needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call, null);
   }
 
   private CompletableFuture<ShardReply> sendExecute(
-      @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
+      @Nullable Transaction owner,
+      int shardId,
+      BucketSet buckets,
+      ShardCall call,
+      @Nullable WriteValidation validation) {
     lastCall = call;
     boolean writes = call.statement().access() != Access.READ;
     if (transaction != null) {
@@ -184,21 +210,25 @@ final class Dispatcher {
             shardId,
             call.statement(),
             writes,
-            (participation, sentSettings) ->
-                new ShardRequest.Execute(
-                    shardId,
-                    call,
-                    sentSettings,
-                    findStartTimes(call.statement()),
-                    buckets,
-                    getRequestVersion(buckets),
-                    participation,
-                    statement.queryId,
-                    retryState.getHoldBudgetMillis(),
-                    client.getCommitCounter(shardId),
-                    readScope,
-                    0,
-                    statement.isMultiRound));
+            (participation, sentSettings) -> {
+              if (validation != null && participation != null) {
+                validation.startTimer(shardId, participation.id());
+              }
+              return new ShardRequest.Execute(
+                  shardId,
+                  call,
+                  sentSettings,
+                  findStartTimes(call.statement()),
+                  buckets,
+                  getRequestVersion(buckets),
+                  participation,
+                  statement.queryId,
+                  retryState.getHoldBudgetMillis(),
+                  client.getCommitCounter(shardId),
+                  readScope,
+                  0,
+                  statement.isMultiRound);
+            });
     if (!writes) {
       return reply;
     }
@@ -256,22 +286,14 @@ final class Dispatcher {
             });
   }
 
-  private CompletableFuture<Optional<Result>> validateResult(
-      Result result, CommitOrderCheck.Read read, ShardReply.Completed reply) {
+  private CompletableFuture<Boolean> validateReply(
+      CommitOrderCheck.Read read, ShardReply.Completed reply) {
     if (readScope == null) {
-      return CompletableFuture.completedFuture(Optional.of(result));
+      return CompletableFuture.completedFuture(true);
     }
-    if (!statement.reads.acceptsReply(round, reply.quietNanos())) {
-      return rejectResult(result);
-    }
-    return statement
-        .reads
-        .checkCommitOrder(round, read, reply.commitAgeNanos())
-        .thenCompose(
-            isOrdered ->
-                isOrdered
-                    ? CompletableFuture.completedFuture(Optional.of(result))
-                    : rejectResult(result));
+    return statement.reads.acceptsReply(round, reply.quietNanos())
+        ? statement.reads.checkCommitOrder(round, read, reply.commitAgeNanos())
+        : CompletableFuture.completedFuture(false);
   }
 
   private static CompletableFuture<Optional<Result>> rejectResult(Result result) {
@@ -378,6 +400,9 @@ final class Dispatcher {
   }
 
   void recordPartError(int shardId, SqlException error) {
+    if (error instanceof ReadConflictException) {
+      roundRejection.complete(null);
+    }
     if (statement.cancellation == null
         && error.hasSqlState(SqlState.OVERLOADED)
         && statement.transactionWriteCount == 0) {
