@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The controller role. Every controller serves the admin API; the elected one carries out jobs. */
 public final class ControllerServer implements AutoCloseable {
+  static final String ELECTION_NAME = "controller";
+
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
 
   /** While a drained shard deletes its rows, each check fetches the reports of all shards. */
@@ -102,7 +104,7 @@ public final class ControllerServer implements AutoCloseable {
     // This process owns the address now, so any other candidate with it has exited.
     election =
         store.joinElection(
-            "controller", node.host() + ":" + node.rpcPort(), () -> runAsLeader(node.name()));
+            ELECTION_NAME, node.host() + ":" + node.rpcPort(), () -> runAsLeader(node.name()));
     metrics.setReadinessCheck(
         () -> state.getCachedTable().filter(ClusterState::isFounded).isPresent());
   }

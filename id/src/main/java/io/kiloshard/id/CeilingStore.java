@@ -23,10 +23,14 @@ interface CeilingStore {
    * One process of a server number.
    *
    * @param token its random identity
-   * @param witnesses the servers whose confirmation lets it issue without ZooKeeper
+   * @param witnesses the servers whose confirmation lets it issue without ZooKeeper, as {@link PinnedWitnesses}
    * @param endpoint null in the record of an earlier release
    */
-  record Holder(long token, Address address, Set<Address> witnesses, @Nullable Endpoint endpoint) {}
+  record Holder(long token, Address address, Set<Address> witnesses, @Nullable Endpoint endpoint) {
+    Holder withWitnesses(Set<Address> addresses) {
+      return new Holder(token, address, addresses, endpoint);
+    }
+  }
 
   /**
    * No ID of this server number has a time at or above {@code ceilingMillis}.
@@ -57,4 +61,7 @@ interface CeilingStore {
   long readHighWaterMark();
 
   void writeHighWaterMark(long ceilingMillis);
+
+  /** Tests whether the local disk records that the holder with {@code token} has stopped. */
+  boolean hasStopped(long token);
 }

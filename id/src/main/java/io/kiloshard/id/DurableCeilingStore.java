@@ -22,6 +22,7 @@ final class DurableCeilingStore implements CeilingStore {
   private static final String RECORD_PREFIX = "id-ceilings/";
   private static final String MARK_FILE_NAME = "high-water-mark.json";
   private static final String NUMBER_FILE_NAME = "server-number";
+  private static final String STOP_FILE_NAME = "stopped-holder";
 
   record HighWaterMark(int formatVersion, long ceilingMillis) {
     static final int FORMAT_VERSION = 1;
@@ -81,6 +82,25 @@ final class DurableCeilingStore implements CeilingStore {
     return expectedVersion == ABSENT.version()
         ? metadata.createRecord(recordPath, ceiling)
         : metadata.replaceRecord(recordPath, ceiling, expectedVersion);
+  }
+
+  @Override
+  public boolean hasStopped(long token) {
+    try {
+      return Files.readString(dataDirectory.resolve(STOP_FILE_NAME)).equals(Long.toString(token));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Records that the holder with {@code token} issues no more IDs. */
+  void recordStop(long token) {
+    Path file = dataDirectory.resolve(STOP_FILE_NAME);
+    try {
+      DurableFiles.writeAtomically(file, Long.toString(token));
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", file, e.toString());
+    }
   }
 
   @Override

@@ -53,6 +53,8 @@ public final class IdServer implements AutoCloseable {
   private final ControlClient controlClient;
   private final Thread leaseThread;
   private final Thread witnessThread;
+  private final Thread resolverThread;
+  private final Runnable stopRecorder;
   private final EventLoopGroup group = Transport.createEventLoopGroup("id-server", 1);
 
   private IdServer(ClusterConfig config, NodeConfig node, RpcSecurity security, IdClock clock) {
@@ -67,7 +69,25 @@ public final class IdServer implements AutoCloseable {
     controlClient = new ControlClient(security);
     var store =
         new DurableCeilingStore(metadata, serverNumber, config.getNodeDirectory(node.name()));
-    var leaser = new SegmentLeaser(store, clock, allocator, createHolder(config, node));
+    Holder holder = createHolder(config, node);
+    var witnesses = new PinnedWitnesses(holder.witnesses());
+    var leaser =
+        new SegmentLeaser(
+            store, clock, allocator, holder.withWitnesses(witnesses.resolveWitnesses()));
+    stopRecorder =
+        () -> {
+          if (leaser.getGeneration() > 0 && group.isTerminated()) {
+            store.recordStop(holder.token());
+          }
+        };
+    // A lookup would block the carrier of a virtual thread.
+    resolverThread =
+        Thread.ofPlatform()
+            .name("id-witness-resolver")
+            .daemon()
+            .unstarted(
+                new PeriodicTask(
+                    WITNESS_INTERVAL, () -> leaser.setWitnesses(witnesses.resolveWitnesses())));
     fence =
         new SuccessionFence(
             leaser,
@@ -132,6 +152,7 @@ public final class IdServer implements AutoCloseable {
       throw e;
     }
     server.witnessThread.start();
+    server.resolverThread.start();
     server.leaseThread.start();
     server.metrics.setReadinessCheck(
         () -> server.fence.isOpen() && server.allocator.getRemainingMillis() > 0);
@@ -145,7 +166,9 @@ public final class IdServer implements AutoCloseable {
   @Override
   public void close() {
     Transport.stopEventLoopGroup(group);
+    stopRecorder.run();
     leaseThread.interrupt();
+    resolverThread.interrupt();
     witnessThread.interrupt();
     controlClient.close();
     metadata.close();

@@ -20,7 +20,7 @@ record RpcWitnessClient(ControlClient client, int serverNumber)
     var claim = new HolderWitness.Claim(serverNumber, generation);
     return client
         .callAsync(
-            witness.toSocketAddress(),
+            PinnedWitnesses.toSocketAddress(witness),
             HolderWitness.METHOD,
             claim,
             Boolean.class,
@@ -44,7 +44,10 @@ record RpcWitnessClient(ControlClient client, int serverNumber)
     try (var socket = new Socket()) {
       // With this option, only a listening socket conflicts, and the witness can still start.
       socket.setReuseAddress(true);
-      var address = new InetSocketAddress(witness.host(), witness.port());
+      InetSocketAddress address = PinnedWitnesses.toSocketAddress(witness);
+      if (address.isUnresolved()) {
+        address = new InetSocketAddress(witness.host(), witness.port());
+      }
       socket.bind(address);
       return address.getAddress().isLoopbackAddress()
           || NetworkInterface.getByInetAddress(address.getAddress()) != null;

@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import java.util.stream.Collectors;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.id.CeilingStore.Ceiling;
 import io.kiloshard.id.CeilingStore.Holder;
@@ -31,7 +32,8 @@ final class SegmentLeaser {
   private final CeilingStore store;
   private final IdClock clock;
   private final IdAllocator allocator;
-  private final Holder holder;
+  private volatile Holder holder;
+  private volatile Set<Address> recordedWitnesses = Set.of();
   private volatile long generation;
   private long previousPositionMillis;
   private volatile Set<Address> predecessorWitnesses = Set.of();
@@ -79,6 +81,16 @@ final class SegmentLeaser {
     return holder;
   }
 
+  /** Replaces the witnesses at the next renewal. Any one thread may call this. */
+  void setWitnesses(Set<Address> witnesses) {
+    holder = holder.withWitnesses(witnesses);
+  }
+
+  /** Returns the witnesses that a successor is certain to find in the store. */
+  Set<Address> getRecordedWitnesses() {
+    return recordedWitnesses;
+  }
+
   /** Returns 0 until this process holds the server number. */
   long getGeneration() {
     return generation;
@@ -103,7 +115,8 @@ final class SegmentLeaser {
 
   /**
    * Owning the previous holder's socket proves that it has exited. After a reboot, so does having
-   * both its IP address and its disk with the last renewals.
+   * both its IP address and its disk with the last renewals. A holder that stops cleanly
+   * leaves a proof on its disk.
    */
   private boolean hasHolderExited(Ceiling ceiling) {
     Endpoint previous = ceiling.holder().endpoint();
@@ -113,6 +126,7 @@ final class SegmentLeaser {
             ? holder.address().equals(ceiling.holder().address())
             : own.socketAddress().equals(previous.socketAddress());
     return own.equals(previous)
+        || store.hasStopped(ceiling.holder().token())
         || (hasSameAddress
             && store.readHighWaterMark() + MAX_MARK_LAG_MILLIS >= ceiling.ceilingMillis());
   }
@@ -137,9 +151,15 @@ final class SegmentLeaser {
             newGeneration,
             holder,
             predecessorWitnesses);
+    // The write can take effect although it fails.
+    recordedWitnesses =
+        recordedWitnesses.stream()
+            .filter(ceiling.holder().witnesses()::contains)
+            .collect(Collectors.toSet());
     if (!store.replaceCeiling(ceiling, stored.version())) {
       return false;
     }
+    recordedWitnesses = ceiling.holder().witnesses();
     store.writeHighWaterMark(segment.ceilingMillis());
     allocator.setSegment(segment);
     generation = newGeneration;

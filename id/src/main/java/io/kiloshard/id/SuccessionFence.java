@@ -59,7 +59,7 @@ final class SuccessionFence {
       return;
     }
     long startMillis = monotonicMillis.getAsLong();
-    for (Address witness : leaser.getHolder().witnesses()) {
+    for (Address witness : leaser.getRecordedWitnesses()) {
       witnessClient
           .confirmHolder(witness, generation)
           .thenAccept(

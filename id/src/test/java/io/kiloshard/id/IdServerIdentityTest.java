@@ -1,5 +1,10 @@
 package io.kiloshard.id;
 
+import io.kiloshard.core.rpc.RpcConnection;
+import io.kiloshard.core.net.Transport;
+import io.netty.channel.EventLoopGroup;
+import java.util.stream.Stream;
+import java.net.ServerSocket;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -74,6 +79,73 @@ class IdServerIdentityTest {
           "the successor waits for the paused witness", () -> listWaits.call().equals(expected));
       client.call(successor, WitnessWait.SKIP_METHOD, new Empty(), WitnessWait.Listing.class);
       assertThat(listWaits.call()).isEmpty();
+    }
+  }
+
+  /** An only server is its own witness, so its witness's host name moves with its own. */
+  @Test
+  void processWithoutZooKeeperStopsAfterTheHostNameOfItsWitnessHasMoved() throws Exception {
+    List<NodeConfig> members = config.getNodes(Role.METADATA);
+    int port = ports.getPort(90);
+    NodeConfig server =
+        NodeConfig.createService("id-server-0", Role.ID_SERVER, "localhost", 0, port);
+    config = config.withNodes(Stream.concat(members.stream(), Stream.of(server)).toList());
+    for (NodeConfig member : members) {
+      processes.add(new NodeProcess(config, member.name(), 0));
+    }
+    // The old process knows only the first member.
+    processes.add(
+        new NodeProcess(config.withNodes(List.of(members.getFirst(), server)), server.name(), 0));
+    var oldAddress = new InetSocketAddress("127.0.0.1", port);
+    waitUntil("the old process issues IDs", () -> issuesId(oldAddress));
+    try (var client = new ControlClient(RpcSecurity.from(config))) {
+      var claim = new HolderWitness.Claim(0, 1);
+      waitUntil(
+          "the old process confirms itself",
+          () -> client.call(oldAddress, HolderWitness.METHOD, claim, Boolean.class));
+    }
+    processes.getFirst().close();
+
+    Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 localhost\n");
+    processes.add(new NodeProcess(config, server.name(), 0, "-Djdk.net.hosts.file=" + hostsFile));
+    waitUntil("the successor issues IDs", () -> issuesId(new InetSocketAddress("127.0.0.2", port)));
+
+    assertThat(issuesId(oldAddress)).isFalse();
+  }
+
+  @Test
+  void successorOfACleanlyStoppedServerNeedsNoWitness() throws Exception {
+    for (NodeConfig member : config.getNodes(Role.METADATA)) {
+      processes.add(new NodeProcess(config, member.name(), 0));
+    }
+    var nodes = new ArrayList<>(config.nodes());
+    // The witness accepts connections and never answers.
+    try (var witness = new ServerSocket()) {
+      witness.bind(nodes.get(1).getRpcAddress());
+      for (int port : List.of(ports.getPort(90), ports.getPort(91))) {
+        nodes.set(0, NodeConfig.createService("id-server-0", Role.ID_SERVER, "127.0.0.1", 0, port));
+        try (var _ = IdServer.start(config.withNodes(nodes), "id-server-0")) {
+          waitUntil("the server issues IDs", () -> issuesId(nodes.getFirst().getRpcAddress()));
+        }
+      }
+    }
+  }
+
+  private boolean issuesId(InetSocketAddress address) {
+    EventLoopGroup group = Transport.createEventLoopGroup("id-test", 1);
+    try {
+      return RpcConnection.connect(group.next(), address, RpcSecurity.from(config))
+          .thenComposeAsync(
+              connection ->
+                  connection.call(
+                      IdServer.ALLOCATE_FRAME_TYPE,
+                      out -> out.writeByte(Ids.Kind.PLAIN.ordinal()).writeInt(1),
+                      _ -> true),
+              group.next())
+          .exceptionally(_ -> false)
+          .join();
+    } finally {
+      Transport.stopEventLoopGroup(group);
     }
   }
 

@@ -115,6 +115,11 @@ final class SimulatedIdService {
     }
 
     @Override
+    public boolean hasStopped(long token) {
+      return false;
+    }
+
+    @Override
     public long readHighWaterMark() {
       return highWaterMark;
     }

@@ -71,6 +71,22 @@ class SuccessionSimulationTest {
     assertThat(successor.fence.isOpen()).isTrue();
   }
 
+  @Test
+  void witnessThatTheStoreDoesNotNameConfirmsNothing() {
+    ServerProcess replaced = simulation.startIssuingProcess();
+    replaced.leaser.setWitnesses(Set.of(WITNESS_ADDRESSES.getFirst()));
+    simulation.runSeconds(1);
+    simulation.withoutMetadata.add(replaced);
+    replaced.leaser.setWitnesses(Set.of(WITNESS_ADDRESSES.getLast()));
+    ServerProcess successor = simulation.startProcess();
+    successor.unreachableWitnesses.add(WITNESS_ADDRESSES.getLast());
+
+    simulation.runSeconds(5);
+
+    assertThat(replaced.fence.isOpen()).isFalse();
+    assertThat(successor.fence.isOpen()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void rebootedServerNeedsItsDiskOrItsWitnessesOrAnOperator(boolean hasDisk) {

@@ -41,6 +41,20 @@ final class MemberStorage {
     }
   }
 
+  /** Returns the highest epoch that this member has promised to a leader, or 0. */
+  synchronized long readAcceptedEpoch() throws IOException {
+    Path file = database.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
+    return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+  }
+
+  /** Makes each quorum with this member choose an epoch above {@code epoch}. */
+  synchronized void raiseAcceptedEpoch(long epoch) throws IOException {
+    if (epoch > readAcceptedEpoch()) {
+      DurableFiles.writeAtomically(
+          database.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME), Long.toString(epoch));
+    }
+  }
+
   /** Returns the snapshots, logs and epoch files as a ZIP archive. */
   synchronized byte[] readArchive() throws IOException {
     LogPosition position = readPosition();

@@ -1,5 +1,6 @@
 package io.kiloshard.metadata;
 
+import org.apache.zookeeper.server.util.ZxidUtils;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.error.SqlException;
@@ -29,6 +30,7 @@ import org.apache.zookeeper.data.Stat;
 public final class MetadataStore implements AutoCloseable {
   private static final String ROOT = "/kiloshard/";
   private static final String ROUTING_PATH = "routing";
+  private static final String ELECTION_PREFIX = "elections/";
 
   /**
    * Below jute.maxbuffer, at which ZooKeeper drops the connection with all its pending requests.
@@ -139,6 +141,17 @@ public final class MetadataStore implements AutoCloseable {
         .map(json -> new Versioned<>(Json.decode(json, type), stat.getVersion()));
   }
 
+  /**
+   * Returns the number of forced starts before the last write of an existing record. A forced start
+   * may have lost the versions that followed one from an earlier generation.
+   */
+  public long readGeneration(String path) {
+    var stat = new Stat();
+    return runRead(() -> client.getData().storingStatIn(stat).forPath(ROOT + path))
+        .map(_ -> ZxidUtils.getEpochFromZxid(stat.getMzxid()) / LogPosition.EPOCHS_PER_GENERATION)
+        .orElseThrow(() -> new MetadataException("record " + path + " does not exist"));
+  }
+
   /** Returns the sorted names of the records directly under {@code path}. */
   public List<String> listRecords(String path) {
     return runRead(() -> client.getChildren().forPath(ROOT + path)).orElse(List.of()).stream()
@@ -197,7 +210,11 @@ public final class MetadataStore implements AutoCloseable {
    * an earlier candidate with the same {@code candidateId}, which must have exited.
    */
   public Election joinElection(String electionName, String candidateId, Election.LeaderTask task) {
-    return new Election(client, ROOT + "elections/" + electionName, candidateId, task);
+    return new Election(client, ROOT + ELECTION_PREFIX + electionName, candidateId, task);
+  }
+
+  public boolean hasCandidate(String electionName) {
+    return !listRecords(ELECTION_PREFIX + electionName).isEmpty();
   }
 
   @Override

@@ -26,7 +26,7 @@ final class StartGate {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   /** The state of one member's launcher. {@code serving} means that it is in a quorum. */
-  record MemberStatus(LogPosition position, boolean serving) {}
+  record MemberStatus(LogPosition position, boolean serving, long acceptedEpoch) {}
 
   private final MemberStorage storage;
   private final List<NodeConfig> peers;
@@ -58,6 +58,7 @@ final class StartGate {
         peers.stream().filter(peer -> !statuses.containsKey(peer)).map(NodeConfig::name).toList();
     if (absentNames.isEmpty() || forced) {
       adoptMostAdvancedLog(statuses);
+      adoptGeneration(statuses, /* startsGeneration= */ !absentNames.isEmpty());
       return true;
     }
     if (!absentNames.equals(loggedAbsentNames)) {
@@ -84,6 +85,20 @@ final class StartGate {
       }
     }
     return statuses;
+  }
+
+  /** A member whose peer has begun a generation joins it, or that peer could follow no leader. */
+  private void adoptGeneration(Map<NodeConfig, MemberStatus> statuses, boolean startsGeneration)
+      throws IOException {
+    LogPosition position = storage.readPosition();
+    if (position.equals(LogPosition.EMPTY)) {
+      return;
+    }
+    long epoch = startsGeneration ? position.computeNextGenerationEpoch() : 0;
+    for (MemberStatus peer : statuses.values()) {
+      epoch = Math.max(epoch, peer.acceptedEpoch());
+    }
+    storage.raiseAcceptedEpoch(epoch - epoch % LogPosition.EPOCHS_PER_GENERATION);
   }
 
   private void adoptMostAdvancedLog(Map<NodeConfig, MemberStatus> statuses) throws IOException {

@@ -76,6 +76,19 @@ class StartGateTest {
       }
       try (var store = ensemble.connectStore()) {
         assertThat(store.readRecord("acknowledged", Integer.class)).isPresent();
+        assertThat(store.readGeneration("acknowledged")).isZero();
+        store.updateRecord("acknowledged", Integer.class, _ -> 8);
+        assertThat(store.readGeneration("acknowledged")).isOne();
+      }
+
+      // The absent member joins, and an ordinary start begins no generation.
+      ensemble.startMembers(2);
+      ensemble.connectStore().close();
+      ensemble.stopMembers(0, 1, 2);
+      ensemble.startMembers(0, 1, 2);
+      try (var store = ensemble.connectStore()) {
+        store.updateRecord("acknowledged", Integer.class, _ -> 9);
+        assertThat(store.readGeneration("acknowledged")).isOne();
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.kiloshard.agent.durability;
 
 import io.kiloshard.agent.runtime.ShardRuntime;
-import io.kiloshard.core.routing.RoutingTable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -9,23 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Flushes a shard's commits to its {@link CommitRecordFile} before they are acknowledged, in
- * groups. A shard with a standby needs no such record. Confined to the event loop.
+ * groups. A standby does not replace this record, because a controller can release it while a
+ * commit waits. Confined to the event loop.
  */
 public final class CommitRecorder {
   /** A flush would block the carrier of a virtual thread. */
   private static final Executor WRITERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("commit-recorder").daemon().factory());
 
-  private static final CompletableFuture<Void> COMPLETED = CompletableFuture.completedFuture(null);
-
   private final ShardRuntime runtime;
   private final CommitCounter history;
   private final CommitRecordFile file;
-  private CompletableFuture<Void> lastWrite = COMPLETED;
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
   private long lastWriteVersion = -1;
   private @Nullable CompletableFuture<Void> queuedWrite;
-  private long routingVersion = -1;
-  private boolean hasStandby;
 
   CommitRecorder(ShardRuntime runtime, CommitCounter history, CommitRecordFile file) {
     this.runtime = runtime;
@@ -35,9 +31,6 @@ public final class CommitRecorder {
 
   /** Completes on the event loop once every commit counted so far is recorded, and never fails. */
   public CompletableFuture<Void> recordCommits() {
-    if (hasStandby()) {
-      return COMPLETED;
-    }
     if (queuedWrite != null) {
       return queuedWrite;
     }
@@ -73,18 +66,5 @@ public final class CommitRecorder {
       startWrite(next);
     }
     write.complete(null);
-  }
-
-  private boolean hasStandby() {
-    RoutingTable table = runtime.getAgent().getRoutingTable();
-    if (table.version() != routingVersion) {
-      routingVersion = table.version();
-      hasStandby =
-          table
-              .findShard(runtime.getShardId())
-              .filter(shard -> shard.nodes().size() > 1)
-              .isPresent();
-    }
-    return hasStandby;
   }
 }

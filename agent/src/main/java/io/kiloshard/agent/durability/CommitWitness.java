@@ -1,5 +1,6 @@
 package io.kiloshard.agent.durability;
 
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -55,6 +56,9 @@ public final class CommitWitness implements AutoCloseable {
       Json.checkFormatVersion("the commit counter record", formatVersion, FORMAT_VERSION);
     }
   }
+
+  /** The part of the controller's replication record that an agent needs. */
+  private record StoredElection(boolean soleCandidate) {}
 
   private record CheckedShard(ShardRuntime runtime, CommitCounter history) {}
 
@@ -173,6 +177,7 @@ public final class CommitWitness implements AutoCloseable {
     long reportNanos = System.nanoTime() + WAIT_REPORT_DELAY.toNanos();
     List<String> reportedNames = List.of();
     boolean isMetadataChecked = false;
+    boolean isSoleCandidate = false;
     while (!skippedRuntimes.contains(runtime)) {
       if (!runtime.isOpen()) {
         throw runtime.createClosedError();
@@ -181,10 +186,19 @@ public final class CommitWitness implements AutoCloseable {
       if (!hasStandby(runtime) && histories.containsKey(runtime.getShardId())) {
         return;
       }
-      isMetadataChecked = isMetadataChecked || tryCheckMetadata(runtime, history);
+      if (!isMetadataChecked && agent.getMetadataStore().isConnected()) {
+        try {
+          checkMetadata(runtime, history);
+          isSoleCandidate = isSoleCandidate(runtime);
+          isMetadataChecked = true;
+        } catch (MetadataException e) {
+          LOG.debug("Cannot read the witnesses in ZooKeeper: {}", e.getMessage());
+        }
+      }
       List<String> names = new ArrayList<>(isMetadataChecked ? List.of() : List.of("ZooKeeper"));
-      // The controller has compared the disk of a replicated shard with those of its standbys.
-      if (!hasStandby(runtime)) {
+      // Otherwise the controller has compared the disk with those of the promotable standbys.
+      if (!hasStandby(runtime)
+          || (isSoleCandidate && !histories.containsKey(runtime.getShardId()))) {
         names.addAll(partners.startExchanges());
       }
       checkCounters(runtime, history);
@@ -202,32 +216,31 @@ public final class CommitWitness implements AutoCloseable {
     LOG.warn("An operator lets {} serve without its witnesses", runtime.getInfo().name());
   }
 
-  /** Checks the records of the agents of all the shard's nodes. Returns false without ZooKeeper. */
-  private boolean tryCheckMetadata(ShardRuntime runtime, CommitCounter history)
-      throws SQLException {
+  /** Checks the records of the agents of all the shard's nodes. */
+  private void checkMetadata(ShardRuntime runtime, CommitCounter history) throws SQLException {
     MetadataStore store = agent.getMetadataStore();
-    if (!store.isConnected()) {
-      return false;
+    // The configuration file lacks the shards and the standbys that were added.
+    if (agent.getRoutingTable().version() == 0) {
+      store.readRoutingTable().ifPresent(agent::updateRoutingTable);
     }
-    try {
-      // The configuration file lacks the shards and the standbys that were added.
-      if (agent.getRoutingTable().version() == 0) {
-        store.readRoutingTable().ifPresent(agent::updateRoutingTable);
+    for (ShardNode node : findShardInfo(runtime).nodes()) {
+      long counter =
+          store
+              .readRecord(RECORD_PREFIX + node.agentName(), StoredCounters.class)
+              .map(stored -> stored.value().counters().get(runtime.getShardId()))
+              .orElse(0L);
+      if (!history.hasCommit(counter)) {
+        throw markStale(runtime);
       }
-      for (ShardNode node : findShardInfo(runtime).nodes()) {
-        long counter =
-            store
-                .readRecord(RECORD_PREFIX + node.agentName(), StoredCounters.class)
-                .map(stored -> stored.value().counters().get(runtime.getShardId()))
-                .orElse(0L);
-        if (!history.hasCommit(counter)) {
-          throw markStale(runtime);
-        }
-      }
-      return true;
-    } catch (MetadataException e) {
-      return false;
     }
+  }
+
+  private boolean isSoleCandidate(ShardRuntime runtime) {
+    return agent
+        .getMetadataStore()
+        .readRecord(Replication.getRecordPath(runtime.getShardId()), StoredElection.class)
+        .filter(stored -> stored.value().soleCandidate())
+        .isPresent();
   }
 
   private ShardInfo findShardInfo(ShardRuntime runtime) {

@@ -317,7 +317,9 @@ public final class ShardExecutor {
         .getEventLoop()
         .schedule(
             () -> shard.advisoryLockGrace().complete(null),
-            AdvisoryLockCalls.GRACE_MILLIS,
+            shard.runtime().getInfo().replicated()
+                ? AdvisoryLockCalls.LEASE_MILLIS
+                : AdvisoryLockCalls.GRACE_MILLIS,
             TimeUnit.MILLISECONDS);
     var sweep =
         shard

@@ -1,5 +1,8 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.controller.ReplicationFallback;
+import io.kiloshard.metadata.Election;
+import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.AgentServer;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
@@ -101,12 +104,24 @@ final class RunCommand implements Callable<Integer> {
       CompilerPriority.lowerOnSmallHost();
     }
     return switch (role) {
-      case AGENT -> AgentServer.start(config, name)::drainAndClose;
+      case AGENT -> startAgent(config, name);
       case PROXY -> ProxyServer.start(config, name);
       case ID_SERVER -> IdServer.start(config, name);
       case METADATA -> MetadataServer.start(config, name);
       case CONTROLLER -> ControllerServer.start(config, name);
       case SHARD -> throw new IllegalArgumentException("role " + role + " has no Java server");
+    };
+  }
+
+  private static AutoCloseable startAgent(ClusterConfig config, String name) {
+    AgentServer agent = AgentServer.start(config, name);
+    AgentContext context = agent.getContext();
+    Election fallback =
+        ReplicationFallback.joinElection(
+            config, config.getNode(name), context.getMetadataStore(), context.getControlClient());
+    return () -> {
+      fallback.close();
+      agent.drainAndClose();
     };
   }
 

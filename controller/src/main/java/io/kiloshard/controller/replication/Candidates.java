@@ -63,7 +63,7 @@ final class Candidates {
       ReplicationState state, Map<String, NodeStatus> statuses, ReplicaSet replicas) {
     Set<String> names = new TreeSet<>(state.promotable().keySet());
     names.add(state.primary());
-    if (state.primaryIncarnation() == 0 || isOutdated(state, statuses)) {
+    if (state.hasUnknownRoles() || isOutdated(state, statuses)) {
       // ZooKeeper may have lost the record of later terms, and standbys that were added.
       names.addAll(replicas.listNodeNames());
       if (statuses.values().stream().anyMatch(NodeStatus::hasShardData)) {

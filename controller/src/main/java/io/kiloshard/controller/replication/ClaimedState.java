@@ -22,6 +22,10 @@ final class ClaimedState {
   static ClaimedState claimState(ReplicaSet replicas) {
     var claim = new ClaimedState(replicas);
     claim.writeState(claim.getState());
+    long generation = replicas.readMetadataGeneration();
+    if (generation != claim.getState().metadataGeneration()) {
+      claim.writeState(claim.getState().withUnknownRoles(generation));
+    }
     return claim;
   }
 

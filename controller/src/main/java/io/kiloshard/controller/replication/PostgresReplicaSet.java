@@ -46,6 +46,7 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private final Map<String, NodeSession> probedSessions = new HashMap<>();
   private ShardInfo shard;
   private long routingVersion = -1;
+  private long metadataGeneration;
 
   PostgresReplicaSet(
       ClusterConfig config,
@@ -100,8 +101,8 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   @Override
   public Versioned<ReplicationState> readState() {
     store.createRecord(
-        ReplicationState.getRecordPath(shard.id()),
-        ReplicationState.createTerm(shard.term(), shard.primary(), 0, 0, 0));
+        Replication.getRecordPath(shard.id()),
+        ReplicationState.createInitial(shard.term(), shard.primary()));
     Versioned<ReplicationState> state = ReplicationState.readState(store, shard.id()).orElseThrow();
     store.readRoutingTable().ifPresent(this::updateRoutingTable);
     return state;
@@ -109,13 +110,19 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
 
   @Override
   public boolean replaceState(ReplicationState state, int expectedVersion) {
-    return store.replaceRecord(ReplicationState.getRecordPath(shard.id()), state, expectedVersion);
+    return store.replaceRecord(Replication.getRecordPath(shard.id()), state, expectedVersion);
+  }
+
+  @Override
+  public long readMetadataGeneration() {
+    metadataGeneration = store.readGeneration(Replication.getRecordPath(shard.id()));
+    return metadataGeneration;
   }
 
   @Override
   public boolean removeNode(String node, ReplicationState state, int expectedVersion) {
     return store.replaceRecordAndRoutingTable(
-        ReplicationState.getRecordPath(shard.id()),
+        Replication.getRecordPath(shard.id()),
         state,
         expectedVersion,
         table ->
@@ -145,7 +152,7 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
 
   @Override
   public Set<String> listConfiguredNodeNames() {
-    if (shard.state() != ShardInfo.State.CREATING) {
+    if (shard.state() != ShardInfo.State.CREATING && metadataGeneration == 0) {
       return Set.of();
     }
     return config.getShardNodes(shard.name()).stream()

@@ -21,6 +21,9 @@ interface ReplicaSet {
 
   boolean replaceState(ReplicationState state, int expectedVersion);
 
+  /** Returns the generation of the metadata in which the state was last written. */
+  long readMetadataGeneration();
+
   /** As {@link #replaceState}, and atomically removes {@code node} from the routing table. */
   boolean removeNode(String node, ReplicationState state, int expectedVersion);
 
@@ -30,7 +33,7 @@ interface ReplicaSet {
   /** Returns the shard's nodes in the routing table. */
   Set<String> listNodeNames();
 
-  /** Returns the configured nodes that a new routing table lacks if the previous one was lost. */
+  /** Returns the configured nodes, if the routing table may have lost some of them. */
   Set<String> listConfiguredNodeNames();
 
   /** Returns the status of each node that answers. */

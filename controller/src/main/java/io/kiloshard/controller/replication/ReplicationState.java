@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.metadata.Versioned;
@@ -16,6 +17,9 @@ import java.util.Optional;
  * @param minimumLsn a position that the primary has reached; a node below it has an old disk
  * @param servedIncarnation the last primary that its agent is known to have served, or 0. A node
  *     whose history lacks it has an old disk
+ * @param soleCandidate whether the shard was degraded before this term, so that the primary's disk
+ *     was compared with no other. Its agent reads this field
+ * @param metadataGeneration the {@link MetadataStore#readGeneration} in which the record is valid
  */
 public record ReplicationState(
     int formatVersion,
@@ -24,7 +28,9 @@ public record ReplicationState(
     long primaryIncarnation,
     Map<String, Long> promotable,
     long minimumLsn,
-    long servedIncarnation) {
+    long servedIncarnation,
+    boolean soleCandidate,
+    long metadataGeneration) {
   private static final int FORMAT_VERSION = 1;
 
   public ReplicationState {
@@ -34,18 +40,37 @@ public record ReplicationState(
 
   /** Returns nothing for a shard that has never had a standby. */
   public static Optional<Versioned<ReplicationState>> readState(MetadataStore store, int shardId) {
-    return store.readRecord(getRecordPath(shardId), ReplicationState.class);
+    return store.readRecord(Replication.getRecordPath(shardId), ReplicationState.class);
   }
 
-  static String getRecordPath(int shardId) {
-    return "replication/" + shardId;
+  /** Returns the record of a shard about whose nodes nothing is known. */
+  static ReplicationState createInitial(long term, String primary) {
+    return new ReplicationState(FORMAT_VERSION, term, primary, 0, Map.of(), 0, 0, false, 0);
+  }
+
+  /** Whether any node may have been the primary, or been released, without this record. */
+  boolean hasUnknownRoles() {
+    return primaryIncarnation == 0;
   }
 
   /** A term begins without promotable standbys, since none has followed its primary yet. */
-  static ReplicationState createTerm(
-      long term, String primary, long incarnation, long lsn, long servedIncarnation) {
+  ReplicationState createNextTerm(String node, long incarnation, long lsn, long lastServed) {
     return new ReplicationState(
-        FORMAT_VERSION, term, primary, incarnation, Map.of(), lsn, servedIncarnation);
+        formatVersion,
+        term + 1,
+        node,
+        incarnation,
+        Map.of(),
+        lsn,
+        lastServed,
+        promotable.isEmpty() && !hasUnknownRoles(),
+        metadataGeneration);
+  }
+
+  /** Keeps only the lower bounds, which the loss of later versions of the record leaves valid. */
+  ReplicationState withUnknownRoles(long generation) {
+    return new ReplicationState(
+        formatVersion, term, primary, 0, Map.of(), minimumLsn, servedIncarnation, false, generation);
   }
 
   ReplicationState withPromotable(long incarnation, Map<String, Long> standbys, long lsn) {
@@ -56,11 +81,21 @@ public record ReplicationState(
         incarnation,
         standbys,
         Math.max(minimumLsn, lsn),
-        servedIncarnation);
+        servedIncarnation,
+        soleCandidate,
+        metadataGeneration);
   }
 
   ReplicationState withServedPrimary(long incarnation) {
     return new ReplicationState(
-        formatVersion, term, primary, incarnation, promotable, minimumLsn, incarnation);
+        formatVersion,
+        term,
+        primary,
+        incarnation,
+        promotable,
+        minimumLsn,
+        incarnation,
+        soleCandidate,
+        metadataGeneration);
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.TreeMap;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -133,7 +134,9 @@ final class ShardReplicator {
       return;
     }
     NodeStatus status = statuses.get(target);
-    if (status == null || !status.inRecovery() || !status.hasShardData()) {
+    if (status == null
+        || !(status.inRecovery() || current.getState().hasUnknownRoles())
+        || !status.hasShardData()) {
       throw createRefusal(target + " is not a running standby with the shard's data");
     }
 
@@ -227,13 +230,49 @@ final class ShardReplicator {
             && state.promotable().keySet().stream().anyMatch(replicas::isAgentResponsive));
   }
 
-  /** A server that ran before the shard got its first standby is a primary without an election. */
+  /**
+   * A server that ran before the shard got its first standby is a primary without an election. One
+   * that waits for a standby that the record does not know may have been deposed by that standby.
+   */
   private static boolean holdsTerm(ReplicationState state, NodeStatus primary) {
     return primary.incarnation() == state.primaryIncarnation()
-        || (!primary.inRecovery() && state.promotable().isEmpty());
+        || (!primary.inRecovery()
+            && state.promotable().isEmpty()
+            && (!state.hasUnknownRoles() || primary.requiredStandbys().isEmpty()));
+  }
+
+  /**
+   * Handles the servers that were promoted in terms that the record has lost, and returns whether
+   * it has acted. A valid lease proves that a server is the current primary. Without that proof,
+   * the server restarts, so that its disk can be compared with those of all other nodes.
+   */
+  private boolean resolveUnknownPrimaries(ClaimedState current, Map<String, NodeStatus> statuses) {
+    Map<String, NodeStatus> promoted = new TreeMap<>(statuses);
+    promoted.values().removeIf(node -> node.inRecovery() || !node.hasShardData());
+    for (var node : promoted.entrySet()) {
+      if (replicas.enableLease(node.getKey())) {
+        startTerm(current, node.getKey(), node.getValue(), node.getValue().incarnation());
+        return true;
+      }
+    }
+    if (!statuses
+        .keySet()
+        .containsAll(Candidates.listMembers(current.getState(), statuses, replicas))) {
+      return false;
+    }
+    for (String name : promoted.keySet()) {
+      String upstream =
+          statuses.keySet().stream().filter(other -> !other.equals(name)).findAny().orElse(name);
+      LOG.info("Restarting {}, whose term is unknown", name);
+      replicas.restartNode(name, Repair.NONE, upstream);
+    }
+    return !promoted.isEmpty();
   }
 
   private void electPrimary(ClaimedState current, Map<String, NodeStatus> statuses) {
+    if (current.getState().hasUnknownRoles() && resolveUnknownPrimaries(current, statuses)) {
+      return;
+    }
     Map<String, NodeStatus> candidates =
         Candidates.findCandidates(current.getState(), statuses, replicas);
     if (candidates.isEmpty()) {
@@ -276,8 +315,7 @@ final class ShardReplicator {
     ReplicationState previous = current.getState();
     standbys = null;
     current.writeState(
-        ReplicationState.createTerm(
-            previous.term() + 1,
+        previous.createNextTerm(
             name,
             status.incarnation(),
             status.hasShardData() ? status.lsn() : 0,

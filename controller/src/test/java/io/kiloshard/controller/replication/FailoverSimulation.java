@@ -35,14 +35,16 @@ final class FailoverSimulation {
   final List<Activation> activations = new ArrayList<>();
   final Defect defect;
   Versioned<ReplicationState> stored =
-      new Versioned<>(ReplicationState.createTerm(1, "replica-0", 0, 0, 0), 0);
+      new Versioned<>(ReplicationState.createInitial(1, "replica-0"), 0);
   long nowMillis;
+  long metadataGeneration;
   int removalCount;
 
   final List<SimulatedController> controllers = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
   private final SplittableRandom random;
   private boolean removesStandbys;
+  private boolean losesMetadata;
   private boolean faultsEnabled;
   private int lastRecord;
   private int acknowledgedRecord;
@@ -62,6 +64,11 @@ final class FailoverSimulation {
     removesStandbys = true;
   }
 
+  /** Adds a forced start of the metadata with an old record to the faults of each round. */
+  void enableMetadataLoss() {
+    losesMetadata = true;
+  }
+
   List<String> findViolations() {
     recoverShard();
     for (int round = 0; round < 5 && violations.isEmpty(); round++) {
@@ -70,6 +77,16 @@ final class FailoverSimulation {
       }
       faultsEnabled = true;
       runSteps(1500);
+      if (losesMetadata) {
+        ReplicationState oldState = stored.value();
+        runSteps(500);
+        // No controller acts without a quorum, which outlasts the lease of a deposed primary.
+        nowMillis += Replication.MAX_LEASE_CHAIN.toMillis();
+        stored = new Versioned<>(oldState, stored.version() + 1);
+        metadataGeneration++;
+        controllers.replaceAll(_ -> new SimulatedController(this));
+        runSteps(500);
+      }
       faultsEnabled = false;
       recoverShard();
       if (!removedNames.isEmpty()) {

@@ -39,6 +39,15 @@ class FailoverSimulationTest {
   }
 
   @Test
+  void staysSafeAndRecoversAfterForcedStartsWithAnOldRecord() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var simulation = new FailoverSimulation(seed, Defect.NONE);
+      simulation.enableMetadataLoss();
+      assertThat(simulation.findViolations()).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  @Test
   void divergedOldDiskLosesTheElectionWithACurrentMissingOrOldRecord() {
     for (int seed = 0; seed < 10; seed++) {
       assertThat(
@@ -48,7 +57,7 @@ class FailoverSimulationTest {
       assertThat(
               new FailoverSimulation(seed, Defect.NONE)
                   .findViolationsAfterDivergence(
-                      _ -> ReplicationState.createTerm(1, "replica-0", 0, 0, 0)))
+                      _ -> ReplicationState.createInitial(1, "replica-0")))
           .isEmpty();
       var simulation = new FailoverSimulation(seed, Defect.NONE);
       simulation.runForMillis(10_000);

@@ -80,6 +80,11 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
+  public long readMetadataGeneration() {
+    return simulation.metadataGeneration;
+  }
+
+  @Override
   public boolean removeNode(String node, ReplicationState state, int expectedVersion) {
     return writeState(state, expectedVersion, Set.of(node));
   }
@@ -138,7 +143,10 @@ final class SimulatedController implements ReplicaSet {
   public boolean enableLease(String name) {
     SimulatedNode node = simulation.nodes.get(name);
     node.leaseEnabled = node.served;
-    return node.served;
+    // Only a record with unknown roles lets a controller ask a deposed primary.
+    return node.served
+        && (!simulation.stored.value().hasUnknownRoles()
+            || simulation.nowMillis < node.leaseExpiryMillis);
   }
 
   @Override

@@ -62,6 +62,11 @@ public final class Replication {
     return standbyName + "_" + Long.toString(incarnation, Character.MAX_RADIX);
   }
 
+  /** Returns the path of the metadata record with the roles of a shard's nodes. */
+  public static String getRecordPath(int shardId) {
+    return "replication/" + shardId;
+  }
+
   public static String getSlotName(String standbyName) {
     return SLOT_PREFIX + standbyName.replace('-', '_');
   }

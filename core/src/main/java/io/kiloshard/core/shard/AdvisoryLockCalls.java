@@ -15,6 +15,13 @@ public final class AdvisoryLockCalls {
   /** How long nobody can take a lost lock, so that the holder's proxy notices the loss first. */
   public static final long GRACE_MILLIS = 2 * CHECK_INTERVAL_MILLIS;
 
+  /**
+   * For a shard with a standby, whose agent can be replaced without noticing it: a proxy closes the
+   * session this long after it sent the last successful check, and a new primary grants no lock for
+   * as long. The fence of a promotion adds the slack for clocks of different rates.
+   */
+  public static final long LEASE_MILLIS = 3500;
+
   private static final Effects NO_TABLES = new Effects(List.of(), List.of(), Set.of());
 
   /** Also drops the preceding SELECT's snapshot, which would block CREATE INDEX CONCURRENTLY. */

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.proxy.transport.RoutingIndex;
+import io.kiloshard.core.routing.ShardInfo;
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -45,6 +48,9 @@ final class AdvisoryLocks {
   private static final class HeldLock {
     final SessionGateway gateway;
     long holdCount = 1;
+
+    /** When the last successful check was sent. */
+    long confirmedNanos;
 
     HeldLock(SessionGateway gateway) {
       this.gateway = gateway;
@@ -109,15 +115,14 @@ final class AdvisoryLocks {
             AdvisoryLockCalls.createAcquisition(key.values(), key.isShared(), waits))
         .thenCompose(
             result ->
-                lock.gateway
-                    .execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.CHECK)
-                    .thenApply(_ -> result))
+                sendCheck(lock).thenApply(_ -> result))
         .handle(
             (result, failure) -> {
               acquiringGateway = null;
               if (failure == null
                   && (waits || result.rows().decodeRows().getFirst()[0][0] == 't')) {
                 scheduleCheck(lock);
+                checkLease(lock);
                 return true;
               }
               heldLocks.remove(key);
@@ -193,19 +198,53 @@ final class AdvisoryLocks {
       return CompletableFuture.allOf();
     }
     lock.gateway.startStatement();
-    return Futures.discardValue(lock.gateway.execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.CHECK))
+    return sendCheck(lock)
         .exceptionallyCompose(
             failure -> {
               if (lock.holdCount == 0
                   || SqlException.from(failure) instanceof StaleCatalogException) {
                 return checkLock(lock);
               }
-              var error =
-                  new SqlException(
-                      SqlState.ADMIN_SHUTDOWN,
-                      "terminating connection because it lost an advisory lock");
-              client.terminate(error);
-              throw error;
+              throw terminateSession();
             });
+  }
+
+  private CompletableFuture<Void> sendCheck(HeldLock lock) {
+    long sentNanos = shardClient.getNanos();
+    return lock.gateway
+        .execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.CHECK)
+        .thenRun(() -> lock.confirmedNanos = sentNanos);
+  }
+
+  /** A check can stay unanswered for longer than a standby needs to take over. */
+  private void checkLease(HeldLock lock) {
+    if (lock.holdCount == 0) {
+      return;
+    }
+    long remainingMillis =
+        AdvisoryLockCalls.LEASE_MILLIS
+            - TimeUnit.NANOSECONDS.toMillis(shardClient.getNanos() - lock.confirmedNanos);
+    if (remainingMillis <= 0 && hasHomeStandby()) {
+      var _ = terminateSession();
+    } else {
+      shardClient
+          .scheduleDelay(
+              remainingMillis > 0 ? remainingMillis : AdvisoryLockCalls.CHECK_INTERVAL_MILLIS)
+          .thenRun(() -> checkLease(lock));
+    }
+  }
+
+  private boolean hasHomeStandby() {
+    RoutingIndex routing = shardClient.getView().getRouting();
+    ShardInfo home = routing.findShard(routing.getOwner(Buckets.HOME_BUCKET));
+    return home != null && home.replicated();
+  }
+
+  private SqlException terminateSession() {
+    var error =
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection because it lost an advisory lock");
+    client.terminate(error);
+    return error;
   }
 }

@@ -1,5 +1,13 @@
 package io.kiloshard.tests.replication;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.postgresql.PGConnection;
+import io.kiloshard.controller.replication.ReplicationState;
+import io.kiloshard.metadata.MetadataStore;
+import java.util.concurrent.Callable;
+import java.util.Map;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -27,7 +35,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither a node's name nor its WAL position is taken as proof of its data. */
 class NodeIdentityTest {
@@ -41,7 +48,11 @@ class NodeIdentityTest {
     cluster = TestCluster.builder().withShards(2).withStandbys(1).withProxies(1).start();
     try (Connection connection = cluster.openConnection()) {
       executeSql(
-          connection, "CREATE TABLE counter (value bigint)", "INSERT INTO counter VALUES (0)");
+          connection,
+          "CREATE TABLE counter (value bigint)",
+          "INSERT INTO counter VALUES (0)",
+          "CREATE TABLE spread (id bigint PRIMARY KEY, value bigint) WITH (shard_key = 'id')",
+          "INSERT INTO spread SELECT n, 0 FROM generate_series(1, 20) n");
     }
   }
 
@@ -55,6 +66,15 @@ class NodeIdentityTest {
     waitUntil("the shard has a promotable standby", () -> !isDegraded());
     if (!getPrimary().equals(FIRST)) {
       switchPrimary(FIRST);
+    }
+  }
+
+  private static void setOtherPrimary(String nodeName) {
+    waitUntil(
+        "the other shard has a promotable standby",
+        () -> !cluster.getStatus().at("/shards/1/degraded").asBoolean());
+    if (!cluster.getStatus().at("/shards/1/primary").asText().equals(nodeName)) {
+      cluster.runCommand("shard", "switchover", "shard-1", "--to", nodeName);
     }
   }
 
@@ -101,18 +121,143 @@ class NodeIdentityTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-lost-standby-without-controller.md")
-  void commitsAfterTheLossOfAStandbyWhileNoControllerRuns() throws Exception {
+  void survivesTheLossOfEachNodeWhileNoControllerRuns() throws Exception {
     crashNodes(Role.CONTROLLER);
-    cluster.crashNode(SECOND);
-    try (Connection primary = cluster.openShardConnection(FIRST)) {
-      primary.setNetworkTimeout(Runnable::run, 3000);
-      executeSql(primary, "SELECT pg_logical_emit_message(true, 'test', '')");
-    } finally {
-      startNodes(Role.CONTROLLER);
-      waitUntil("the standby is released", NodeIdentityTest::isDegraded);
+    try {
+      cluster.crashNode(SECOND);
+      long expected = incrementCounter();
       cluster.startNode(SECOND);
+      try (MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
+        waitUntil(
+            "the standby is promotable",
+            () ->
+                ReplicationState.readState(store, 0)
+                    .filter(state -> state.value().promotable().containsKey(SECOND))
+                    .isPresent());
+      }
+      cluster.crashNode(FIRST);
+      assertThat(readCounter()).isEqualTo(expected);
+      incrementCounter();
+    } finally {
+      cluster.startNode(FIRST);
+      cluster.startNode(SECOND);
+      startNodes(Role.CONTROLLER);
     }
+  }
+
+  @Test
+  void closesTheSessionOfAnAdvisoryLockBeforeANewPrimaryGrantsIt() throws Exception {
+    // The paused agent also serves the other shard, so the proxy keeps its connection.
+    List<String> pausedNames = List.of(FIRST, cluster.getConfig().getNode(FIRST).agent());
+    setOtherPrimary("shard-1-standby-0");
+    cluster.crashNode("shard-1");
+    try (Connection holder = cluster.openConnection();
+        Connection rival = cluster.openConnection()) {
+      executeSql(holder, "SELECT pg_advisory_lock(1)");
+      pausedNames.forEach(cluster::pauseNode);
+      try {
+        // Until then, the rival's request would wait in the paused agent too.
+        Thread.sleep(1200);
+        waitUntil(
+            "the rival has the lock",
+            () -> queryString(rival, "SELECT pg_try_advisory_lock(1)").equals("t"));
+        assertThatThrownBy(() -> holder.unwrap(PGConnection.class).getNotifications(1))
+            .hasMessageContaining("lost an advisory lock");
+      } finally {
+        pausedNames.forEach(cluster::resumeNode);
+      }
+    } finally {
+      cluster.startNode("shard-1");
+    }
+    cluster.waitUntilReady();
+  }
+
+  /** The agent's directory and the other shard are each the only witness once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesOldDiskOfADegradedShardAfterACrashOfAllProcesses(boolean keepsAgentDirectory)
+      throws Exception {
+    String agentName = cluster.getConfig().getNode(FIRST).agent();
+    setOtherPrimary("shard-1");
+    cluster.stopNode(SECOND);
+    long expected = incrementCounter() + 1;
+    cluster.pauseNode(FIRST);
+    Path oldDisk = copyDisk(FIRST);
+    cluster.resumeNode(FIRST);
+    readCounter();
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(connection, "BEGIN", "UPDATE counter SET value = " + expected);
+      if (!keepsAgentDirectory) {
+        executeSql(connection, "UPDATE spread SET value = value + 1");
+      }
+      executeSql(connection, "COMMIT");
+    }
+    crashNodes(Role.PROXY);
+    crashNodes(Role.AGENT);
+    cluster.crashNode(FIRST);
+    eraseDelayedCounters();
+    if (!keepsAgentDirectory) {
+      DurableFiles.deleteTree(getDirectory(agentName));
+    }
+    Path currentDisk = Files.move(getDirectory(FIRST), oldDisk.resolveSibling("current-disk"));
+    replaceDisk(FIRST, oldDisk);
+    int logOffset = cluster.readLog(agentName).length();
+
+    try {
+      cluster.startNode(FIRST);
+      cluster.startNode(agentName);
+      String expectedLine =
+          keepsAgentDirectory ? FIRST + " lacks acknowledged commits" : FIRST + " waits for shard-1";
+      Callable<String> readLog = () -> cluster.readLog(agentName).substring(logOffset);
+      waitUntil(
+          "the agent decides",
+          () -> readLog.call().contains(expectedLine) || readLog.call().contains("Serving " + FIRST));
+      assertThat(readLog.call()).doesNotContain("Serving " + FIRST);
+    } finally {
+      cluster.stopNode(FIRST);
+      replaceDisk(FIRST, currentDisk);
+      cluster.runCommand("up");
+    }
+    assertThat(readCounter()).isEqualTo(expected);
+  }
+
+  @Test
+  void waitsForAllNodesAfterAForcedStartWithAnOldLog() throws Exception {
+    cluster.stopNode(SECOND);
+    waitUntil("the standby is released", NodeIdentityTest::isDegraded);
+    cluster.crashNode("metadata-0");
+    cluster.startNode(SECOND);
+    waitUntil("the standby is promotable", () -> !isDegraded());
+    cluster.crashNode(FIRST);
+    long expected = incrementCounter();
+    cluster.runCommand("down");
+    DurableFiles.deleteTree(getDirectory("metadata-1"));
+
+    for (String name : List.of("metadata-0", "metadata-1")) {
+      cluster.startNode(name);
+    }
+    for (String name : List.of("metadata-0", "metadata-1")) {
+      waitUntil(
+          name + " is forced",
+          () -> cluster.tryCommand("metadata", "force-start", name).exitCode() == 0);
+    }
+    try {
+      cluster.startNode(FIRST);
+      cluster.startNode("shard-1");
+      cluster.startNode("shard-1-standby-0");
+      waitUntil(FIRST + " is in recovery", () -> isInRecovery(FIRST));
+      startNodes(Role.CONTROLLER);
+      // The other shard shows that a controller has had the time for an election.
+      waitUntil(
+          "the other shard has a primary",
+          () ->
+              !isInRecovery("shard-1") || !isInRecovery("shard-1-standby-0"));
+      Thread.sleep(1000);
+      assertThat(isInRecovery(FIRST)).isTrue();
+    } finally {
+      cluster.runCommand("up");
+    }
+    assertThat(readCounter()).isEqualTo(expected);
   }
 
   @Test
@@ -132,7 +277,7 @@ class NodeIdentityTest {
 
   @Test
   void divergedOldDiskWithAHigherPositionLosesTheElection() throws Exception {
-    crashNodes(Role.CONTROLLER);
+    crashNodes(Role.METADATA);
     try (Connection primary = cluster.openShardConnection(FIRST)) {
       Signals.sendSignal(
           "STOP", List.of(queryLong(primary, "SELECT pid FROM pg_stat_replication")));
@@ -143,7 +288,7 @@ class NodeIdentityTest {
     }
     cluster.crashNode(FIRST);
     Path oldDisk = copyDisk(FIRST);
-    startNodes(Role.CONTROLLER);
+    startNodes(Role.METADATA);
     waitUntil("the standby is elected", () -> getPrimary().equals(SECOND));
     cluster.startNode(FIRST);
     waitUntil("the old primary is repaired", () -> !isDegraded());
@@ -164,7 +309,7 @@ class NodeIdentityTest {
     waitUntil("the standby is released", NodeIdentityTest::isDegraded);
     cluster.startNode(SECOND);
     waitUntil("the standby is promotable", () -> !isDegraded());
-    crashNodes(Role.CONTROLLER);
+    crashNodes(Role.METADATA);
     cluster.pauseNode(SECOND);
 
     try (PortBlock ports = PortBlock.reserve();
@@ -185,7 +330,7 @@ class NodeIdentityTest {
           syncState = queryString(primary, "SELECT sync_state" + streaming);
         } finally {
           cluster.resumeNode(SECOND);
-          startNodes(Role.CONTROLLER);
+          startNodes(Role.METADATA);
         }
         assertThat(syncState).isEqualTo("async");
 
@@ -272,6 +417,26 @@ class NodeIdentityTest {
           }
         });
     return value[0];
+  }
+
+  private static boolean isInRecovery(String nodeName) throws SQLException {
+    try (Connection connection = cluster.openShardConnection(nodeName)) {
+      return queryString(connection, "SELECT pg_is_in_recovery()").equals("t");
+    }
+  }
+
+  /** Deletes the counters that are saved once a second, as if the crash had preceded that. */
+  private static void eraseDelayedCounters() throws IOException {
+    try (MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
+      waitUntil("ZooKeeper is connected", store::isConnected);
+      for (NodeConfig agent : cluster.getConfig().getNodes(Role.AGENT)) {
+        Files.deleteIfExists(getDirectory(agent.name()).resolve("commit-counters.json"));
+        store.updateRecord(
+            "commit-counters/" + agent.name(),
+            Object.class,
+            _ -> Map.of("format_version", 1, "counters", Map.of()));
+      }
+    }
   }
 
   private static void crashNodes(Role role) throws IOException {
