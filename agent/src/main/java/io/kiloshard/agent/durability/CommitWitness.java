@@ -1,5 +1,6 @@
 package io.kiloshard.agent.durability;
 
+import java.util.stream.LongStream;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
@@ -125,7 +126,7 @@ public final class CommitWitness implements AutoCloseable {
         connection ->
             history.hasRecordedCommits(recordFile, connection)
                 && (previous == null || history.hasLastCommits(previous, connection)))) {
-      throw markStale(runtime);
+      throw markStale(runtime, recordFile.getCounter());
     }
     checkCounters(runtime, history);
     if (!history.isFirstEpoch()
@@ -155,13 +156,25 @@ public final class CommitWitness implements AutoCloseable {
     if (!history.hasCommit(collectCounters().getOrDefault(shardId, 0L))
         || !history.hasCommit(metadataCounters.getOrDefault(shardId, 0L))
         || !history.hasCommit(agent.getPartnerCounters().getCounter(shardId))) {
-      throw markStale(runtime);
+      throw markStale(runtime, 0);
     }
   }
 
-  private static SqlException markStale(ShardRuntime runtime) throws SQLException {
+  /** {@code counter} is that of a witness which this agent does not keep in memory, or 0. */
+  private SqlException markStale(ShardRuntime runtime, long counter) throws SQLException {
+    int shardId = runtime.getShardId();
+    long highestCounter =
+        LongStream.of(
+                counter,
+                collectCounters().getOrDefault(shardId, 0L),
+                metadataCounters.getOrDefault(shardId, 0L),
+                agent.getPartnerCounters().getCounter(shardId))
+            .max()
+            .orElseThrow();
     return runtime.withConnection(
-        connection -> ShardSchema.markStale(connection, runtime.getInfo()));
+        connection ->
+            ShardSchema.markStale(
+                connection, runtime.getInfo(), CommitCounter.extractEpoch(highestCounter)));
   }
 
   /** A disk changes only while its server is down, and only a checked epoch gets a counter. */
@@ -230,7 +243,7 @@ public final class CommitWitness implements AutoCloseable {
               .map(stored -> stored.value().counters().get(runtime.getShardId()))
               .orElse(0L);
       if (!history.hasCommit(counter)) {
-        throw markStale(runtime);
+        throw markStale(runtime, counter);
       }
     }
   }

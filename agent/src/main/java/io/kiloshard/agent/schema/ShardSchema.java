@@ -62,8 +62,17 @@ public final class ShardSchema {
     }
   }
 
-  /** Records that the disk lacks acknowledged commits, and returns the error that says so. */
-  public static SqlException markStale(Connection connection, ShardInfo shard) throws SQLException {
+  /**
+   * Records that the disk lacks acknowledged commits, and returns the error that says so. Later
+   * epochs exceed {@code witnessedEpoch}, even if the server's clock is behind the lost epochs.
+   */
+  public static SqlException markStale(Connection connection, ShardInfo shard, long witnessedEpoch)
+      throws SQLException {
+    Queries.execute(
+        connection,
+        "INSERT INTO kiloshard.epochs (epoch) SELECT ? HAVING ? > (SELECT max(epoch) FROM kiloshard.epochs)",
+        witnessedEpoch,
+        witnessedEpoch);
     Queries.execute(connection, "UPDATE kiloshard.shard SET stale = true");
     return createStaleError(shard);
   }

@@ -103,7 +103,10 @@ public final class LocalCluster {
   public void startNodes(List<NodeConfig> nodes) throws IOException {
     runDirectory.createDirectories();
     List<NodeConfig> shardNodes =
-        nodes.stream().filter(node -> node.role() == Role.SHARD && !isRunning(node)).toList();
+        nodes.stream()
+            .filter(node -> node.role() == Role.SHARD && !isRunning(node))
+            .filter(node -> !ShardLauncher.isBeingRepaired(config, node))
+            .toList();
     if (!shardNodes.isEmpty()) {
       new ShardLauncher(config).createMissingDirectories(shardNodes);
     }

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.node;
 
+import io.kiloshard.core.config.UserConfig;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 
@@ -29,7 +30,9 @@ public final class ExternalShard {
       """
       SELECT format('%s is %s, but must be %s', name, actual, expected)
       FROM (VALUES ('fsync', 'on'), ('synchronous_commit', 'on'), ('full_page_writes', 'on'),
-                   ('wal_level', 'logical'), ('server_encoding', 'UTF8'), ('in_hot_standby', 'off'))
+                   ('wal_level', 'logical'), ('server_encoding', 'UTF8'), ('in_hot_standby', 'off'),
+                   ('data_sync_retry', 'off'), ('ignore_checksum_failure', 'off'),
+                   ('ignore_invalid_pages', 'off'), ('zero_damaged_pages', 'off'))
              AS required (name, expected), current_setting(name) AS actual
       WHERE actual <> expected
       UNION ALL
@@ -44,14 +47,19 @@ public final class ExternalShard {
       WHERE relnamespace::regnamespace::text !~ '^(pg_|information_schema$)' HAVING count(*) > 0
       UNION ALL
       SELECT format('role %s must not exist', rolname) FROM pg_roles
-      WHERE rolname IN ('kiloshard', 'kiloshard_application', 'kiloshard_read_only')
+      WHERE rolname IN ('kiloshard', 'kiloshard_application', 'kiloshard_read_only', 'kiloshard_import')
+         OR rolname = ANY (?)
+      UNION ALL
+      SELECT 'max_slot_wal_keep_size is -1, but must be a limit' FROM pg_settings
+      WHERE name = 'max_slot_wal_keep_size' AND setting = '-1'
+        AND (source <> 'default' OR EXISTS (SELECT FROM pg_replication_slots))
       """;
 
   private ExternalShard() {}
 
   /**
    * Logs in as the server's superuser {@code user}, checks the server, gives it the other shards'
-   * session defaults, and creates the role that agents log in as.
+   * session defaults and limit of retained WAL, and creates the role that agents log in as.
    *
    * @throws IllegalArgumentException listing every unmet requirement
    */
@@ -65,8 +73,7 @@ public final class ExternalShard {
     properties.compute("password", (_, _) -> password);
     try (Connection connection = DriverManager.getConnection(url, properties);
         Statement statement = connection.createStatement()) {
-      List<String> violations =
-          findViolations(connection, config.getInt(Setting.SHARD_MAX_CONNECTIONS));
+      List<String> violations = findViolations(connection, config);
       DatabaseLocale locale = DatabaseLocale.readLocale(connection);
       ShardLocales.findClusterLocale(config, List.of())
           .filter(required -> !required.equals(locale))
@@ -78,6 +85,7 @@ public final class ExternalShard {
         throw new IllegalArgumentException(
             "cannot attach " + address + ": " + String.join("; ", violations));
       }
+      limitWalRetention(statement);
       SessionDefaults.storeDefaults(connection, config);
       statement.execute(
           "DO $$ BEGIN CREATE ROLE "
@@ -93,12 +101,27 @@ public final class ExternalShard {
     }
   }
 
-  private static List<String> findViolations(Connection connection, int maxConnections)
+  /** Without a limit, the slot of a failing archive or a stalled move would fill the disk. */
+  private static void limitWalRetention(Statement statement) throws SQLException {
+    try (ResultSet row =
+        statement.executeQuery("SELECT WHERE current_setting('max_slot_wal_keep_size') = '-1'")) {
+      if (!row.next()) {
+        return;
+      }
+    }
+    statement.execute(
+        "ALTER SYSTEM SET max_slot_wal_keep_size = '" + PostgresParameters.MAX_SLOT_WAL_SIZE + "'");
+    statement.execute("SELECT pg_reload_conf()");
+  }
+
+  private static List<String> findViolations(Connection connection, ClusterConfig config)
       throws SQLException {
+    int maxConnections = config.getInt(Setting.SHARD_MAX_CONNECTIONS);
     try (PreparedStatement statement = connection.prepareStatement(VIOLATIONS_QUERY)) {
       statement.setInt(1, PostgresInstallation.MIN_MAJOR_VERSION * 10_000);
       statement.setInt(2, maxConnections);
       statement.setInt(3, maxConnections);
+      statement.setObject(4, config.users().stream().map(UserConfig::name).toArray(String[]::new));
       List<String> violations = new ArrayList<>();
       try (ResultSet result = statement.executeQuery()) {
         while (result.next()) {

@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 
 /** Computes the postgresql.conf and pg_hba.conf of a shard node. */
 final class PostgresParameters {
+  static final String MAX_SLOT_WAL_SIZE = "8GB";
+
   private static final String HEADER =
       "# Generated at every start. Set overrides in the cluster configuration.\n";
 
@@ -34,7 +36,7 @@ final class PostgresParameters {
     parameters.put("max_wal_senders", 16);
     parameters.put("max_replication_slots", 16);
     // The slot of a stalled move must not fill the disk.
-    parameters.put("max_slot_wal_keep_size", "8GB");
+    parameters.put("max_slot_wal_keep_size", MAX_SLOT_WAL_SIZE);
 
     if (config.isReplicated(node)) {
       // pg_rewind needs both: hint bits in the WAL, and the WAL since the last common checkpoint.

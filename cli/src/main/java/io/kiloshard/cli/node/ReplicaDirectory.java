@@ -38,6 +38,10 @@ final class ReplicaDirectory {
     this.walDirectory = directory.resolve("pg_wal");
   }
 
+  static Path getRepairDirectory(ClusterConfig config, String nodeName) {
+    return config.getNodeDirectory(nodeName).resolveSibling("." + nodeName + ".repair");
+  }
+
   /**
    * Makes the node start in recovery and fenced, whatever its previous role was. Its disk may be
    * old, so it must write no WAL until the controller has compared it with the other nodes.
@@ -79,7 +83,7 @@ final class ReplicaDirectory {
     String source = Replication.formatConnectionString(config, request.primary());
     // This proves that the primary is reachable, and shows its new timeline to pg_rewind.
     runTool("psql", directory, "--no-psqlrc", "--command=CHECKPOINT", source);
-    Path repaired = directory.resolveSibling("." + nodeName + ".repair");
+    Path repaired = getRepairDirectory(config, nodeName);
     DurableFiles.deleteTree(repaired);
     renameDurably(directory, repaired);
     if (request.repair() == Repair.REBUILD || !tryRewind(repaired, source)) {

@@ -70,6 +70,11 @@ public final class ShardLauncher {
     }
   }
 
+  /** Tests whether a repair has moved the node's directory away, and will put it back. */
+  public static boolean isBeingRepaired(ClusterConfig config, NodeConfig node) {
+    return Files.exists(ReplicaDirectory.getRepairDirectory(config, node.name()));
+  }
+
   /** Writes the node's configuration files and returns its postgres command. */
   public ProcessBuilder prepareProcess(NodeConfig node) throws IOException {
     OrphanedBackends.killOrphans(config.getNodeDirectory(node.name()));

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.shard.InternalCall;
+import io.kiloshard.core.json.Json;
+import java.util.ArrayList;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -167,19 +170,30 @@ final class DataLossRepair {
 
   /** The replay leaves a difference only if the disk is from another history than the source. */
   private CompletableFuture<Void> checkSchema(int sourceId, int targetId) {
-    return Futures.mapConcurrently(List.of(sourceId, targetId), access::readLogVersion)
+    return Futures.mapConcurrently(List.of(sourceId, targetId), this::listLogVersions)
         .thenAccept(
             versions -> {
               if (!versions.getFirst().equals(versions.getLast())) {
                 throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the disk of %s lacks a schema change (its DDL log ends at version %s instead of %s); restore a newer disk"
+                    "the disk of %s has other schema changes than %s; restore a disk from the cluster's current history"
                         .formatted(
                             routingTable.findShard(targetId).orElseThrow().name(),
-                            versions.getLast(),
-                            versions.getFirst()));
+                            routingTable.findShard(sourceId).orElseThrow().name()));
               }
             });
+  }
+
+  private CompletableFuture<List<Long>> listLogVersions(int shardId) {
+    List<Long> versions = new ArrayList<>();
+    return access
+        .visitValues(
+            access.execute(shardId, InternalCall.createSql("read_ddl_log($1)"), "0"),
+            json -> {
+              versions.add(Json.decode(json, DdlLogEntry.class).catalogVersion());
+              return CompletableFuture.allOf();
+            })
+        .thenApply(_ -> versions);
   }
 
   /** Every disk may predate a removal. An outdated table lacks only IDs that it has not issued. */

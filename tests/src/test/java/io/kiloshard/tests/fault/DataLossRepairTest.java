@@ -1,5 +1,10 @@
 package io.kiloshard.tests.fault;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.core.shard.PreparedName;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.config.ClusterConfig;
@@ -216,6 +221,69 @@ class DataLossRepairTest {
       Sql.executeSql(connection, "INSERT INTO rates VALUES (2)");
       assertThat(Sql.queryRows(connection, "SELECT * FROM rates ORDER BY id"))
           .containsExactly(List.of("1"), List.of("2"));
+    }
+  }
+
+  @Test
+  void acceptsOldDiskWithAnEarlierClockAndAPreparedPartnerOfARemovedShard() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      Sql.executeSql(connection, "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)");
+      cluster.runCommand("shard", "remove", "shard-1");
+      var name = new PreparedName(new TransactionId(1, 1), List.of(0, 1));
+      try (Connection shard = cluster.openShardConnection("shard-0")) {
+        Sql.executeSql(
+            shard, "BEGIN", "INSERT INTO rates VALUES (1)", "PREPARE TRANSACTION '" + name + "'");
+        Path oldDisk = OldDisks.copyDisk(cluster, "shard-0", ".old");
+        // The next epoch is that of a clock that is one year ahead.
+        Sql.executeSql(
+            shard,
+            "ROLLBACK PREPARED '" + name + "'",
+            "INSERT INTO kiloshard.epochs SELECT max(epoch) + 365 * 86400 FROM kiloshard.epochs");
+        cluster.killNode(cluster.getConfig().getNode("shard-0").agent());
+        cluster.waitUntilReady();
+        Sql.executeSql(connection, "INSERT INTO rates VALUES (2)");
+        OldDisks.restoreDisk(cluster, "shard-0", oldDisk);
+      }
+      OldDisks.waitUntilStale(cluster, "shard-0");
+
+      cluster.runCommand("node", "accept-data-loss", "shard-0");
+
+      Sql.executeSql(connection, "INSERT INTO rates VALUES (1)");
+      assertThat(Sql.queryRows(connection, "SELECT * FROM rates")).containsExactly(List.of("1"));
+    }
+  }
+
+  /** Without a later schema change, the disk's DDL log is ahead. With one, both logs end alike. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesDiskWithASchemaChangeWhoseLossWasAccepted(boolean hasLaterChange) throws Exception {
+    List<String> names = List.of("shard-0", "shard-1");
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      Sql.executeSql(connection, "CREATE TABLE items (id int) WITH (shard_key = 'id')");
+      Path firstDisk = OldDisks.copyDisk(cluster, "shard-0", ".old");
+      Path secondDisk = OldDisks.copyDisk(cluster, "shard-1", ".old");
+      Sql.executeSql(connection, "ALTER TABLE items ADD price int");
+      Path abandonedDisk = OldDisks.copyDisk(cluster, "shard-1", ".abandoned");
+      OldDisks.restoreDisk(cluster, "shard-0", firstDisk);
+      OldDisks.restoreDisk(cluster, "shard-1", secondDisk);
+      names.forEach(name -> OldDisks.waitUntilStale(cluster, name));
+      // The repair needs both shards.
+      var firstCommand =
+          CompletableFuture.runAsync(
+              () -> cluster.runCommand("node", "accept-data-loss", "shard-0"));
+      cluster.runCommand("node", "accept-data-loss", "shard-1");
+      firstCommand.join();
+      if (hasLaterChange) {
+        Sql.executeSql(connection, "CREATE TABLE notes (id int)");
+      }
+
+      OldDisks.restoreDisk(cluster, "shard-1", abandonedDisk);
+      Polling.waitUntil("the disk is marked as stale", () -> isStale(cluster, "shard-1"));
+
+      assertCommandFails(cluster, "shard-1", "has other schema changes than shard-0");
+      Sql.assertSqlState(SqlState.UNAVAILABLE, connection, "SELECT * FROM items");
     }
   }
 

@@ -1,5 +1,8 @@
 package io.kiloshard.tests.lifecycle;
 
+import io.kiloshard.core.config.AccessLevel;
+import io.kiloshard.core.config.UserConfig;
+import java.nio.file.Path;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryRows;
@@ -186,6 +189,43 @@ class LifecycleTest {
           .isEqualToIgnoringNewLines("shard-3");
       cluster.runCommand("shard", "remove", "shard-3");
       cluster.runCommand("shard", "remove", "shard-2");
+    }
+    assertThat(hasAllRows()).isTrue();
+  }
+
+  @Test
+  void attachesServerUnderAnyNameOnceItsRolesAndWalRetentionAreSuitable() throws Exception {
+    try (TestPostgres postgres =
+            TestPostgres.start(
+                "fsync = on", "max_prepared_transactions = 500", "max_connections = 500");
+        Connection server = postgres.openConnection()) {
+      executeSql(
+          server,
+          "CREATE ROLE reporter",
+          "SELECT pg_create_physical_replication_slot('operator_slot')");
+      ClusterConfig config = cluster.getConfig();
+      Path otherFile = cluster.getDirectory().resolve("other-user.yaml");
+      ConfigFile.writeConfig(
+          otherFile,
+          ClusterConfig.createLocal(
+              config.secret(),
+              cluster.getDirectory(),
+              List.of(cluster.getUser(), new UserConfig("reporter", "secret", AccessLevel.READ_ONLY)),
+              config.nodes()));
+      String command =
+          "shard add --no-rebalance --name=external --agent=agent-0 --attach=" + postgres.getUrl();
+      assertThat(
+              CommandResult.executeCommand((command + " --config=" + otherFile).split(" "))
+                  .errorOutput())
+          .contains("role reporter must not exist", "max_slot_wal_keep_size is -1");
+      executeSql(server, "SELECT pg_drop_replication_slot('operator_slot')");
+
+      cluster.runCommand(command.split(" "));
+
+      assertThat(Sql.queryString(server, "SHOW max_slot_wal_keep_size")).isEqualTo("8GB");
+      cluster.runCommand("bucket", "move", "5", "--to", "external");
+      assertThat(hasAllRows()).isTrue();
+      cluster.runCommand("shard", "remove", "external");
     }
     assertThat(hasAllRows()).isTrue();
   }

@@ -1,5 +1,10 @@
 package io.kiloshard.tests.lifecycle;
 
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.cli.local.LocalCluster;
+import java.util.concurrent.FutureTask;
+import java.io.OutputStream;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +60,43 @@ class SupervisorTest {
 
     assertThat(untracked).isEmpty();
     cluster.waitUntilReady();
+  }
+
+  @Test
+  void deletionStopsANodeThatAnotherCommandHasStartedMeanwhile() throws Exception {
+    NodeConfig node = cluster.getConfig().getNode("controller-1");
+    Path file = cluster.getDirectory().resolve("deletion.yaml");
+    LocalCluster deleter = LocalCluster.open(Files.copy(cluster.getConfigFile(), file));
+    // The deletion blocks on this pipe after it has stopped the node, which is still configured.
+    Files.delete(file);
+    PostgresInstallation.runToCompletion(new ProcessBuilder("mkfifo", file.toString()), "");
+    var deletion =
+        new FutureTask<>(
+            () -> {
+              deleter.deleteNodes(List.of(node));
+              return true;
+            });
+    Thread.ofPlatform().start(deletion);
+
+    try (OutputStream pipe = Files.newOutputStream(file)) {
+      cluster.startNode(node.name());
+      Files.copy(cluster.getConfigFile(), pipe);
+    }
+    deletion.get();
+
+    assertThat(deleter.isRunning(node)).isFalse();
+  }
+
+  @Test
+  void startCreatesNoDirectoryForANodeThatIsBeingRepaired() throws Exception {
+    LocalCluster local = LocalCluster.open(cluster.getConfigFile());
+    // The supervisor does not know this node, so only the command could create its directory.
+    NodeConfig node = NodeConfig.createShard("shard-9", "127.0.0.1", 1, "agent-0", null);
+    Files.createDirectory(cluster.getDirectory().resolve(".shard-9.repair"));
+
+    local.startNodes(List.of(node));
+
+    assertThat(cluster.getDirectory().resolve(node.name())).doesNotExist();
   }
 
   @Test

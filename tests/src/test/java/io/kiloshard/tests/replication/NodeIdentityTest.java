@@ -194,7 +194,9 @@ class NodeIdentityTest {
     }
     crashNodes(Role.PROXY);
     crashNodes(Role.AGENT);
-    cluster.crashNode(FIRST);
+    for (String name : List.of(FIRST, "shard-1", "shard-1-standby-0")) {
+      cluster.crashNode(name);
+    }
     eraseDelayedCounters();
     if (!keepsAgentDirectory) {
       DurableFiles.deleteTree(getDirectory(agentName));
