@@ -17,7 +17,14 @@ the calls by their text, because an agent of the previous release cannot decode 
 - **Test.** `SessionLockTest`.
 - **Cost.** A dead proxy's locks, and all locks after a restart, become available 1 s later.
 - **Limit.** A paused or unreachable proxy cannot tell its client, as one PostgreSQL cannot. It runs no further statement of that session.
-- **Open.** The number of locks is still limited by backends (`LostAdvisoryLockTest.moreLocksThanBackendsCanBeHeld`). Holding all on one backend would need a lock table in the
-  agent, and a deadlock detector that finds a holder by key instead of by process. That was not attempted.
-- **Open.** A later model tester paused the home shard's primary and its agent together (`advisory_lock_has_two_holders_in_failover`). In 3 of 4 failovers a rival had the lock
-  for about 0.5 s before the idle holder was disconnected: its check waits for the RPC heartbeat timeout, which outlasts the failover and the 1 s. It has no deterministic test yet.
+
+## A frozen host
+
+A later model tester paused the home shard's primary and its agent together (`advisory_lock_has_two_holders_in_failover`). A rival had the lock for about 0.5 s before the idle holder
+was disconnected, because the holder's check waited for the RPC heartbeat timeout of 3 s.
+
+A longer grace period alone is not exact: an agent can hold a reply for 2.7 s under an expired lease, and freeze then. On a replicated home shard, the proxy now closes the session 3.5 s after it
+sent the last successful check, and a new runtime grants no lock for 3.5 s. A stall of 3 s already closed the session.
+
+- **Test.** `NodeIdentityTest.closesTheSessionOfAnAdvisoryLockBeforeANewPrimaryGrantsIt`.
+- **Cost.** Advisory locks of both levels wait for 3.5 s instead of 1 s after a failover, switchover or restart of a replicated home shard.

@@ -13,6 +13,6 @@ its own earlier copy.
 stops its nodes again once they have left the file.
 
 **Test.** `InterruptedMembershipTest.additionRefusesTheNodeOfARemovedShard` and `deletionKeepsTheNodesThatAnotherCommandHasAdded`;
-`LifecycleTest.attachesOperatorsServerOnlyIfSuitable`. K26 was never reproduced, and has no test.
+`LifecycleTest.attachesOperatorsServerOnlyIfSuitable`. `SupervisorTest.deletionStopsANodeThatAnotherCommandHasStartedMeanwhile` forces the race of K26 with a named pipe as the configuration file.
 
 **Attempts and costs.** Deleting the old database automatically was rejected, because a node can also be missing from a routing table that was lost.

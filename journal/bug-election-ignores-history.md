@@ -17,7 +17,6 @@ with another shard's identity. An agent checks a restarted or promoted server ag
 deposed primary commits epochs locally. A term written by the controller would have needed a migration, and existing disks would lack it.
 
 **Costs.** A new shard needs all its standbys for its first election. After `switchover --force`, a node that had served a later term must be deleted by hand.
-With an old ZooKeeper log, a newer node that is down during the election is not waited for; its disk is kept, and `force-start` still loses writes then.
 
 **Tests.** `NodeIdentityTest`, `FailoverSimulationTest`. The latter found its defect `FINAL_REPLAY_NOT_REPORTED` in 6 of 6,000 seeds before and in 3
 after, none of them among its 1,200, so it now has a directed scenario for it too.

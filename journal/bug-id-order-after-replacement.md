@@ -13,7 +13,11 @@ connection stays, because the standby and the lease fence protect it.
 
 **Cost.** A server on a new IP address, or rebooted with an empty disk, waits 4 s, and for as long as a witness on another host is down.
 
-**Limit.** Witnesses are known by host name. If a witness's name moves to a new machine too, and both old processes run on without ZooKeeper, they still confirm
-each other. Pinning IP addresses would block every successor of a witness that has moved.
+**Second cause.** Witnesses were known by host name. If a witness's name moved too, the successor told the new machine, and the old processes went on confirming each other without
+ZooKeeper. A holder now records its witnesses' IP addresses at each renewal, and accepts confirmations only from recorded ones. The first fix had rejected that for blocking every
+successor of a moved witness, but a running holder follows the move. Only a crashed or unreachable holder leaves an old address, and then the wait is necessary.
+
+**Second cost.** If a crashed server and one of its witnesses both get new IP addresses, or a cluster's only ID server does, the successor waits for `node skip-witnesses`. A clean stop
+leaves a proof in the directory, and needs no wait.
 
 **Tests.** `IdServerIdentityTest`, `SuccessionSimulationTest`.

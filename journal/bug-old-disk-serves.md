@@ -13,9 +13,17 @@ flushes the counter and the last 256 transaction IDs before each reply that carr
 
 **Costs.** A second flush in series for each commit of a shard without a standby. After a power loss, one dead host stops the restarted shards without a standby.
 
-**Impossible.** If the shard's disk and the agent's directory are both replaced by copies, and no proxy, partner shard or ZooKeeper record knows a later commit, the
-state equals that of a crash before the commit.
+**Degraded shards.** They first had neither the flush nor the wait. Now every shard has the flush. Flushing only while degraded cannot be exact: the controller
+releases a standby while commits wait, and those are acknowledged before the agent can see the new setting. The controller also records that an election had
+one candidate, and that primary's restarted agent waits for the other shards. Replicated shards therefore pay the second flush too.
 
-**Limit.** A degraded shard counts as having a standby, so it has neither the flush nor the wait for other shards. The agent does not know the controller's record.
+**Third cause.** A later model tester (`old_disk_skips_witness_after_shard_remove`) removed the first shard. An agent that starts without ZooKeeper numbers the shards by
+the configuration file, refused its disk under a neighbour's ID, and reported that neighbour as an empty witness. Only the stored routing table now allows that report.
 
-**Tests.** `HostCrashTest`, and the two tests of `ShardRestartTest` that call `crashAgent`.
+**Impossible.** Let a commit write only to its own host before the acknowledgement, let all processes crash, and let that host return from a snapshot taken
+before the commit. Every disk in the cluster then equals that of a run in which the commit was never sent, and in that run the shard must serve. No check can tell the two apart.
+The only remedy is that each commit waits for a write on another host, and stops while that host is down. That is a synchronous standby, which exists. A counter-only
+variant on a neighbour's agent has the same round trip and flush, ties each shard's availability to a second host, and could only refuse the disk. It was not built.
+
+**Tests.** `HostCrashTest`, the two tests of `ShardRestartTest` that call `crashAgent`, `NodeIdentityTest.refusesOldDiskOfADegradedShardAfterACrashOfAllProcesses` and
+`WitnessAfterRemovalTest`. `HostCrashTest.refusesSnapshotOfAWholeHost` shows the impossible case.

@@ -14,7 +14,7 @@ The warm-up prepared the newest statement first, and the test sees only the last
 that the join had used. Both are changed.
 
 A model reviewer who wrote none of the fixes read every change to an existing test. `FailoverSimulationTest` had gained a directed scenario that could satisfy its random search;
-the search is separate again, over 6,000 seeds for its rarest defect. The case of a cluster with only one shard is back in `DataLossRepairTest`. Two small cases are still lost:
+the search is separate again, over 6,000 seeds for its rarest defect. The case of a cluster with only one shard is back in `DataLossRepairTest`. Two more that were lost are back, in `DataLossRepairTest` and `LifecycleTest`:
 an old disk whose DDL log is ahead of the others', and an attached shard whose name is not `shard-N`.
 
 `MoveUnderLoadTest` held a COPY's commit in a deferred check, which now runs before any part prepares. It pauses one shard instead, with the same bound. The reviewer saw that this no longer forced a rollback, so a second case also ends that shard's backend.

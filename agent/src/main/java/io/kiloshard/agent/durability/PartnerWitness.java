@@ -85,7 +85,17 @@ final class PartnerWitness {
    * Reports what is left on a stale, empty or foreign disk, so that no other shard waits for it.
    */
   private void loadRefusedDisk(ShardInfo shard, Connection connection) throws SQLException {
-    if (loadedShardIds.contains(shard.id())
+    // After a removal, the table of the configuration gives a node the ID of another shard.
+    RoutingTable table = agent.getRoutingTable();
+    boolean isPrimary =
+        table.version() > 0
+            && table
+                .findShard(shard.id())
+                .filter(stored -> stored.identity().equals(shard.identity()))
+                .filter(stored -> stored.getPrimaryNode().equals(shard.getPrimaryNode()))
+                .isPresent();
+    if (!isPrimary
+        || loadedShardIds.contains(shard.id())
         || Queries.queryValue(connection, Boolean.class, "SELECT pg_is_in_recovery()")) {
       return;
     }

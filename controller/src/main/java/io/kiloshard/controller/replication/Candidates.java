@@ -27,6 +27,21 @@ final class Candidates {
   }
 
   /**
+   * As {@link #findCandidates}, but a promotable standby without an agent could serve nobody, and
+   * its promotion would exclude the old primary. It must wait to be compared with that node.
+   */
+  static Map<String, NodeStatus> findServableCandidates(
+      ReplicationState state, Map<String, NodeStatus> statuses, ReplicaSet replicas) {
+    Map<String, NodeStatus> candidates = findCandidates(state, statuses, replicas);
+    if (candidates.isEmpty() || candidates.keySet().stream().anyMatch(replicas::isAgentResponsive)) {
+      return candidates;
+    }
+    Set<String> names = new TreeSet<>(candidates.keySet());
+    names.add(state.primary());
+    return findMostAdvanced(state, names, statuses);
+  }
+
+  /**
    * Any restarted node may have an old disk, so all members must be compared: first by their
    * histories, because positions in different terms are not comparable, and then by position. No
    * node writes WAL after a restart.

@@ -146,6 +146,12 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
+  public long getPublishedTerm() {
+    store.readRoutingTable().ifPresent(this::updateRoutingTable);
+    return shard.term();
+  }
+
+  @Override
   public Set<String> listNodeNames() {
     return shard.nodes().stream().map(ShardNode::name).collect(Collectors.toSet());
   }

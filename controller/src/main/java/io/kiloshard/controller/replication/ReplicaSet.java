@@ -30,6 +30,9 @@ interface ReplicaSet {
   /** Names the primary in the routing table, unless that has reached {@code term}. */
   void publishPrimary(String node, long term);
 
+  /** Returns the term in the routing table. */
+  long getPublishedTerm();
+
   /** Returns the shard's nodes in the routing table. */
   Set<String> listNodeNames();
 

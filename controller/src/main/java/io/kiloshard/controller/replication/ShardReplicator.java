@@ -130,13 +130,15 @@ final class ShardReplicator {
   void forcePrimary(long term, String target) {
     Map<String, NodeStatus> statuses = replicas.probeNodes();
     ClaimedState current = requireClaim(statuses);
-    if (current.getState().term() != term) {
+    ReplicationState state = current.getState();
+    NodeStatus primary = statuses.get(state.primary());
+    boolean hasPrimary = primary != null && holdsTerm(state, primary);
+    // The caller knows only published terms, and a node can be lost before its term is published.
+    if (state.term() != term && (hasPrimary || replicas.getPublishedTerm() != term)) {
       return;
     }
     NodeStatus status = statuses.get(target);
-    if (status == null
-        || !(status.inRecovery() || current.getState().hasUnknownRoles())
-        || !status.hasShardData()) {
+    if (status == null || (hasPrimary && !status.inRecovery()) || !status.hasShardData()) {
       throw createRefusal(target + " is not a running standby with the shard's data");
     }
 
@@ -274,7 +276,7 @@ final class ShardReplicator {
       return;
     }
     Map<String, NodeStatus> candidates =
-        Candidates.findCandidates(current.getState(), statuses, replicas);
+        Candidates.findServableCandidates(current.getState(), statuses, replicas);
     if (candidates.isEmpty()) {
       reportWait(current.getState(), statuses);
     }
@@ -303,7 +305,7 @@ final class ShardReplicator {
     if (nowMillis - waitReportMillis >= WAIT_REPORT_INTERVAL_MILLIS) {
       waitReportMillis = nowMillis;
       LOG.warn(
-          "No node is known to hold every acknowledged write. The election needs the current disks of {}, and {} answer;"
+          "No node is known to hold every acknowledged write. The election needs the current disks of {} and an agent, and {} answer;"
               + " 'kiloshard shard switchover --force' overrides it",
           Candidates.listMembers(state, statuses, replicas),
           new TreeSet<>(statuses.keySet()));

@@ -38,6 +38,7 @@ final class FailoverSimulation {
       new Versioned<>(ReplicationState.createInitial(1, "replica-0"), 0);
   long nowMillis;
   long metadataGeneration;
+  long publishedTerm;
   int removalCount;
 
   final List<SimulatedController> controllers = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.metadata.Versioned;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,45 @@ class FailureDetectionTest {
     assertThat(simulation.stored.value().primary()).isEqualTo(primary.name);
     simulation.runForMillis(500);
     assertThat(simulation.stored.value().primary()).isNotEqualTo(primary.name);
+  }
+
+  @Test
+  void electsTheRestartedPrimaryIfNoStandbyHasAnAgent() {
+    simulation.runForMillis(10_000);
+    SimulatedNode primary = simulation.nodes.get(simulation.stored.value().primary());
+    simulation.nodes.values().forEach(node -> node.agentResponsive = node.equals(primary));
+
+    primary.running = false;
+    simulation.runForMillis(2000);
+    primary.restartServer();
+    simulation.runForMillis(3000);
+
+    assertThat(simulation.stored.value().primary()).isEqualTo(primary.name);
+    assertThat(primary.served).isTrue();
+  }
+
+  @Test
+  void forcesAPrimaryOnceAfterTheLossOfANodeWhoseTermWasNotPublished() {
+    simulation.runForMillis(10_000);
+    ReplicationState state = simulation.stored.value();
+    SimulatedNode primary = simulation.nodes.get(state.primary());
+    SimulatedNode lost = simulation.nodes.get(state.promotable().keySet().iterator().next());
+    simulation.stored =
+        new Versioned<>(
+            state.createNextTerm(lost.name, lost.incarnation, 0, state.servedIncarnation()),
+            simulation.stored.version() + 1);
+    lost.running = false;
+    primary.restartServer();
+    simulation.controllers.set(0, new SimulatedController(simulation));
+    simulation.runForMillis(2000);
+
+    simulation.controllers.getFirst().forcePrimary(state.term(), primary.name);
+    simulation.runForMillis(3000);
+    assertThat(primary.served).isTrue();
+
+    primary.restartServer();
+    simulation.controllers.getFirst().forcePrimary(state.term(), primary.name);
+    assertThat(simulation.stored.value().term()).isEqualTo(state.term() + 2);
   }
 
   private SimulatedNode isolatePrimary() {

@@ -42,6 +42,10 @@ final class SimulatedController implements ReplicaSet {
     runExclusively(() -> replicator.startSwitchover(simulation.stored.value().term(), null));
   }
 
+  void forcePrimary(long term, String target) {
+    runExclusively(() -> replicator.forcePrimary(term, target));
+  }
+
   void removeStandby(String name) {
     runExclusively(() -> replicator.removeStandby(name));
   }
@@ -104,6 +108,12 @@ final class SimulatedController implements ReplicaSet {
   @Override
   public void publishPrimary(String node, long term) {
     // Clients try every node, as with arbitrarily stale routing.
+    simulation.publishedTerm = Math.max(simulation.publishedTerm, term);
+  }
+
+  @Override
+  public long getPublishedTerm() {
+    return simulation.publishedTerm;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.fault;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -36,6 +38,10 @@ class HostCrashTest {
     NONE,
     AWAITED,
     SKIPPED
+  }
+
+  private static final class OldDiskServedException extends Exception {
+    private static final long serialVersionUID = 1;
   }
 
   private static TestCluster cluster;
@@ -125,6 +131,27 @@ class HostCrashTest {
     cluster.waitUntilReady();
     try (Connection connection = cluster.openConnection()) {
       assertThat(queryLong(connection, "SELECT sum(balance) FROM accounts")).isEqualTo(2000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-disk-serves.md",
+      withExceptions = OldDiskServedException.class)
+  void refusesSnapshotOfAWholeHost() throws Exception {
+    Path oldCopy = OldDisks.copyDisk(cluster, "shard-0", ".old");
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(connection, "UPDATE accounts SET balance = -1 WHERE account_id = " + ACCOUNT_IDS[0]);
+    }
+    eraseOtherWitnesses();
+    OldDisks.restoreDisk(cluster, "shard-0", oldCopy);
+    startAgentsAndProxy();
+    cluster.waitUntilReady();
+
+    try (Connection connection = cluster.openConnection()) {
+      if (queryLong(connection, BALANCE + ACCOUNT_IDS[0]) != -1) {
+        throw new OldDiskServedException();
+      }
     }
   }
 

@@ -1,0 +1,12 @@
+# Leads on old disks and attached servers
+
+A model tester read these in the code. The second was found while restoring a lost test.
+
+| Lead | Result | Test |
+|---|---|---|
+| `accepted_epoch` depends on the clock | Real. With a clock behind the lost epoch, the accepted disk became stale again. A refusal now stores the witnesses' highest epoch on the disk | `DataLossRepairTest.acceptsOldDiskWithAnEarlierClockAndAPreparedPartnerOfARemovedShard` |
+| A disk has a schema change whose loss was accepted | Real. After any later DDL both logs ended alike, and the shard served with another schema. The repair now compares all versions of the logs | `DataLossRepairTest.refusesDiskWithASchemaChangeWhoseLossWasAccepted` |
+| An old disk has a prepared part whose partner was removed | Already fixed: the part is rolled back, like the disk's other lost commits | The first test |
+| `--attach` accepts unlimited WAL retention | Real. The command sets 8 GB, or refuses if the operator has chosen -1 or has slots that a limit could invalidate | `LifecycleTest.attachesServerUnderAnyNameOnceItsRolesAndWalRetentionAreSuitable` |
+| `--attach` accepts a role with a configured user's name | Real. The agent's CREATE ROLE would fail at every activation. It is refused, as are the four unsafe parameters of the configuration file | The same |
+| COPY waits up to 10 s when its ID server fails | The [recorded cost](bug-identity-values-decrease.md) of increasing IDs; nothing is lost. Letting the other server jump ahead would use up its reserve for an outage of ZooKeeper | `IdServerRestartTest` |
