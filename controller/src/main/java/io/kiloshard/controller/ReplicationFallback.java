@@ -34,9 +34,7 @@ public final class ReplicationFallback {
       ClusterConfig config, NodeConfig agent, MetadataStore store, ControlClient client) {
     var fallback = new ReplicationFallback(config, store, client);
     return store.joinElection(
-        "replication-fallback",
-        agent.host() + ":" + agent.rpcPort(),
-        fallback::runAsLeader);
+        "replication-fallback", agent.host() + ":" + agent.rpcPort(), fallback::runAsLeader);
   }
 
   private void runAsLeader() throws InterruptedException {

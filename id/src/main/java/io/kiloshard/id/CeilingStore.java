@@ -23,7 +23,8 @@ interface CeilingStore {
    * One process of a server number.
    *
    * @param token its random identity
-   * @param witnesses the servers whose confirmation lets it issue without ZooKeeper, as {@link PinnedWitnesses}
+   * @param witnesses the servers whose confirmation lets it issue without ZooKeeper, as {@link
+   *     PinnedWitnesses}
    * @param endpoint null in the record of an earlier release
    */
   record Holder(long token, Address address, Set<Address> witnesses, @Nullable Endpoint endpoint) {

@@ -1,6 +1,5 @@
 package io.kiloshard.id;
 
-import java.util.stream.Collectors;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.id.CeilingStore.Ceiling;
 import io.kiloshard.id.CeilingStore.Holder;
@@ -9,6 +8,7 @@ import io.kiloshard.metadata.Versioned;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Leases the segment of one process: it starts at the stored ceiling and grows by compare-and-set.
@@ -115,8 +115,8 @@ final class SegmentLeaser {
 
   /**
    * Owning the previous holder's socket proves that it has exited. After a reboot, so does having
-   * both its IP address and its disk with the last renewals. A holder that stops cleanly
-   * leaves a proof on its disk.
+   * both its IP address and its disk with the last renewals. A holder that stops cleanly leaves a
+   * proof on its disk.
    */
   private boolean hasHolderExited(Ceiling ceiling) {
     Endpoint previous = ceiling.holder().endpoint();

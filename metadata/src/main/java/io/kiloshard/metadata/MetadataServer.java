@@ -109,7 +109,9 @@ public final class MetadataServer implements AutoCloseable {
         .registerMethod(
             StartGate.STATUS_METHOD,
             Empty.class,
-            _ -> new StartGate.MemberStatus(storage.readPosition(), isServing(), storage.readAcceptedEpoch()))
+            _ ->
+                new StartGate.MemberStatus(
+                    storage.readPosition(), isServing(), storage.readAcceptedEpoch()))
         .registerMethod(StartGate.ARCHIVE_METHOD, Empty.class, _ -> storage.readArchive())
         .registerMethod(StartGate.BARRIER_METHOD, Empty.class, _ -> writeBarrier())
         .registerMethod(FORCE_START_METHOD, Empty.class, _ -> forceStart());

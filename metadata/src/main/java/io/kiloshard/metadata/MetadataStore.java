@@ -1,6 +1,5 @@
 package io.kiloshard.metadata;
 
-import org.apache.zookeeper.server.util.ZxidUtils;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.error.SqlException;
@@ -21,6 +20,7 @@ import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * Versioned JSON records in ZooKeeper, under relative paths such as {@code jobs/7}. Thread-safe.

@@ -1,7 +1,5 @@
 package io.kiloshard.agent.durability;
 
-import java.util.stream.LongStream;
-import io.kiloshard.core.replication.Replication;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -10,6 +8,7 @@ import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,20 +1,20 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.controller.ReplicationFallback;
-import io.kiloshard.metadata.Election;
-import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.AgentServer;
+import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.ShutdownWatchdog;
 import io.kiloshard.cli.node.Signals;
 import io.kiloshard.controller.ControllerServer;
+import io.kiloshard.controller.ReplicationFallback;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.cpu.CompilerPriority;
 import io.kiloshard.core.replication.RestartRequest;
 import io.kiloshard.id.IdServer;
+import io.kiloshard.metadata.Election;
 import io.kiloshard.metadata.MetadataServer;
 import io.kiloshard.proxy.ProxyServer;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.core.config.UserConfig;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 
@@ -8,6 +7,7 @@ import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.postgres.ShardLocales;
 import io.kiloshard.core.routing.Address;

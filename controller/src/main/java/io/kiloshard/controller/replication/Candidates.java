@@ -33,7 +33,8 @@ final class Candidates {
   static Map<String, NodeStatus> findServableCandidates(
       ReplicationState state, Map<String, NodeStatus> statuses, ReplicaSet replicas) {
     Map<String, NodeStatus> candidates = findCandidates(state, statuses, replicas);
-    if (candidates.isEmpty() || candidates.keySet().stream().anyMatch(replicas::isAgentResponsive)) {
+    if (candidates.isEmpty()
+        || candidates.keySet().stream().anyMatch(replicas::isAgentResponsive)) {
       return candidates;
     }
     Set<String> names = new TreeSet<>(candidates.keySet());

@@ -1,7 +1,7 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.metadata.Versioned;
 import java.util.Map;
@@ -70,7 +70,15 @@ public record ReplicationState(
   /** Keeps only the lower bounds, which the loss of later versions of the record leaves valid. */
   ReplicationState withUnknownRoles(long generation) {
     return new ReplicationState(
-        formatVersion, term, primary, 0, Map.of(), minimumLsn, servedIncarnation, false, generation);
+        formatVersion,
+        term,
+        primary,
+        0,
+        Map.of(),
+        minimumLsn,
+        servedIncarnation,
+        false,
+        generation);
   }
 
   ReplicationState withPromotable(long incarnation, Map<String, Long> standbys, long lsn) {

@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import java.util.TreeMap;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,8 +1,8 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.metadata.Versioned;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.metadata.Versioned;
 import org.junit.jupiter.api.Test;
 
 /** Times the production replicator on the simulated clock. */

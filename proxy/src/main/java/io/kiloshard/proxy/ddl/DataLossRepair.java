@@ -1,19 +1,19 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.shard.InternalCall;
-import io.kiloshard.core.json.Json;
-import java.util.ArrayList;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,25 +1,25 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.transport.RoutingIndex;
-import io.kiloshard.core.routing.ShardInfo;
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.proxy.transport.RoutingIndex;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -113,9 +113,7 @@ final class AdvisoryLocks {
         .execute(
             Buckets.HOME_BUCKET,
             AdvisoryLockCalls.createAcquisition(key.values(), key.isShared(), waits))
-        .thenCompose(
-            result ->
-                sendCheck(lock).thenApply(_ -> result))
+        .thenCompose(result -> sendCheck(lock).thenApply(_ -> result))
         .handle(
             (result, failure) -> {
               acquiringGateway = null;

@@ -1,15 +1,12 @@
 package io.kiloshard.tests.fault;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kiloshard.core.shard.TransactionId;
-import io.kiloshard.core.shard.PreparedName;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.Sql;
@@ -18,7 +15,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataLossRepairTest {
   private static final int MERCHANT_COUNT = 10;

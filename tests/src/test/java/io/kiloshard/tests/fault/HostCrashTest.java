@@ -1,7 +1,5 @@
 package io.kiloshard.tests.fault;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -22,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old disk returns after the proxy, the agents and their saved commit counters were lost. */
 class HostCrashTest {
@@ -141,7 +141,8 @@ class HostCrashTest {
   void refusesSnapshotOfAWholeHost() throws Exception {
     Path oldCopy = OldDisks.copyDisk(cluster, "shard-0", ".old");
     try (Connection connection = cluster.openConnection()) {
-      executeSql(connection, "UPDATE accounts SET balance = -1 WHERE account_id = " + ACCOUNT_IDS[0]);
+      executeSql(
+          connection, "UPDATE accounts SET balance = -1 WHERE account_id = " + ACCOUNT_IDS[0]);
     }
     eraseOtherWitnesses();
     OldDisks.restoreDisk(cluster, "shard-0", oldCopy);

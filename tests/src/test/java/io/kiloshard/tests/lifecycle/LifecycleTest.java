@@ -1,8 +1,5 @@
 package io.kiloshard.tests.lifecycle;
 
-import io.kiloshard.core.config.AccessLevel;
-import io.kiloshard.core.config.UserConfig;
-import java.nio.file.Path;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryRows;
@@ -13,12 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -210,7 +210,8 @@ class LifecycleTest {
           ClusterConfig.createLocal(
               config.secret(),
               cluster.getDirectory(),
-              List.of(cluster.getUser(), new UserConfig("reporter", "secret", AccessLevel.READ_ONLY)),
+              List.of(
+                  cluster.getUser(), new UserConfig("reporter", "secret", AccessLevel.READ_ONLY)),
               config.nodes()));
       String command =
           "shard add --no-rebalance --name=external --agent=agent-0 --attach=" + postgres.getUrl();

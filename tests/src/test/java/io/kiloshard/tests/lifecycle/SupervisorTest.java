@@ -1,20 +1,20 @@
 package io.kiloshard.tests.lifecycle;
 
-import io.kiloshard.core.postgres.PostgresInstallation;
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.cli.local.LocalCluster;
-import java.util.concurrent.FutureTask;
-import java.io.OutputStream;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

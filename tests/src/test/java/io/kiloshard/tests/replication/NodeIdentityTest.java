@@ -1,27 +1,22 @@
 package io.kiloshard.tests.replication;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.postgresql.PGConnection;
-import io.kiloshard.controller.replication.ReplicationState;
-import io.kiloshard.metadata.MetadataStore;
-import java.util.concurrent.Callable;
-import java.util.Map;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.PortBlock;
+import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -30,11 +25,16 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Neither a node's name nor its WAL position is taken as proof of its data. */
 class NodeIdentityTest {
@@ -209,11 +209,14 @@ class NodeIdentityTest {
       cluster.startNode(FIRST);
       cluster.startNode(agentName);
       String expectedLine =
-          keepsAgentDirectory ? FIRST + " lacks acknowledged commits" : FIRST + " waits for shard-1";
+          keepsAgentDirectory
+              ? FIRST + " lacks acknowledged commits"
+              : FIRST + " waits for shard-1";
       Callable<String> readLog = () -> cluster.readLog(agentName).substring(logOffset);
       waitUntil(
           "the agent decides",
-          () -> readLog.call().contains(expectedLine) || readLog.call().contains("Serving " + FIRST));
+          () ->
+              readLog.call().contains(expectedLine) || readLog.call().contains("Serving " + FIRST));
       assertThat(readLog.call()).doesNotContain("Serving " + FIRST);
     } finally {
       cluster.stopNode(FIRST);
@@ -252,8 +255,7 @@ class NodeIdentityTest {
       // The other shard shows that a controller has had the time for an election.
       waitUntil(
           "the other shard has a primary",
-          () ->
-              !isInRecovery("shard-1") || !isInRecovery("shard-1-standby-0"));
+          () -> !isInRecovery("shard-1") || !isInRecovery("shard-1-standby-0"));
       Thread.sleep(1000);
       assertThat(isInRecovery(FIRST)).isTrue();
     } finally {
