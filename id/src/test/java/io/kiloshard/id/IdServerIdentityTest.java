@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import java.net.InetAddress;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,7 +97,7 @@ class IdServerIdentityTest {
     // The old process knows only the first member.
     processes.add(
         new NodeProcess(config.withNodes(List.of(members.getFirst(), server)), server.name(), 0));
-    var oldAddress = new InetSocketAddress("127.0.0.1", port);
+    var oldAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     waitUntil("the old process issues IDs", () -> issuesId(oldAddress));
     try (var client = new ControlClient(RpcSecurity.from(config))) {
       var claim = new HolderWitness.Claim(0, 1);
