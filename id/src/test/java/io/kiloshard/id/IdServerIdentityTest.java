@@ -1,6 +1,5 @@
 package io.kiloshard.id;
 
-import java.net.InetAddress;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.core.testing.TestConfigs;
 import io.kiloshard.metadata.MetadataServer;
 import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
