@@ -32,6 +32,7 @@ import io.kiloshard.sql.plan.ResolveTimesNode;
 import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.SelectParametersNode;
+import io.kiloshard.sql.plan.SeparateStepsNode;
 import io.kiloshard.sql.plan.SumShardsNode;
 import io.kiloshard.sql.plan.TranslateErrorNode;
 import io.kiloshard.sql.plan.UniqueKeyNode;
@@ -89,6 +90,7 @@ final class PlanCompiler {
               compileRowSource(node.locker()),
               node.range(),
               node.skipsLockedRows(),
+              node.hasImmutableKeys(),
               memory);
       case LockReferenceRowsNode node ->
           new LockReferenceRowsOperator(
@@ -134,6 +136,7 @@ final class PlanCompiler {
               compileRowSource(node.unbounded()),
               maxBytes);
       case AtomicNode node -> new AtomicOperator(compileNode(node.input()));
+      case SeparateStepsNode node -> new SeparateStepsOperator(compileNode(node.input()));
       case SelectParametersNode node ->
           new MapParametersOperator(node.sql()::selectParameters, compileNode(node.input()));
       case BindLiteralsNode node ->

@@ -9,6 +9,7 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardStatement;
@@ -40,6 +41,9 @@ final class ReadValidator {
   private static final int MIN_HOLD_MILLIS = 100;
   private static final int MAX_HOLD_MILLIS = 5000;
   private static final int NO_SAVEPOINT = -1;
+
+  /** The key of the rounds that are no part of the statement's result. */
+  static final Object UNVALIDATED_KEY = new Object();
 
   /** The calls of one gateway method. Rounds with equal keys replace each other's rows. */
   static final class Round {
@@ -76,7 +80,8 @@ final class ReadValidator {
     }
 
     void recordParts(List<Assignment> parts) {
-      isRedirected = !shardIds.isEmpty();
+      // An only part that is sent again as a whole has had no effect.
+      isRedirected |= shardIds.size() > 1 || !shardIds.isEmpty() && parts.size() > 1;
       if (!isRedirected) {
         firstParts = parts;
         shardIds = parts.stream().map(Assignment::shardId).toList();
@@ -124,6 +129,21 @@ final class ReadValidator {
   /** The tables in which a locking query of the statement has selected rows. */
   private TableSet lockedTables = TableSet.EMPTY;
 
+  /**
+   * Whether the steps of a WITH can write or lock other rows than its earlier steps have locked.
+   */
+  private boolean hasIndependentSteps;
+
+  private final WriteLocks writeLocks = new WriteLocks();
+
+  /** Those of an earlier attempt. */
+  private @Nullable WriteLocks earlierWriteLocks;
+
+  private boolean skipsLockedRows;
+
+  /** Set once an attempt was rejected because it did not lock the existing keys that it found. */
+  private boolean locksExistingKeys;
+
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
   private boolean writesAfterWrite;
@@ -155,8 +175,16 @@ final class ReadValidator {
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, int shardId, ShardCall call) {
-
+    if (round.key.equals(UNVALIDATED_KEY)) {
+      return null;
+    }
     if (round.scope != null) {
+      if (round.isRedirected
+          && !round.canBeRejected
+          && call.statement().access() != ShardStatement.Access.READ) {
+        round.canBeRejected = true;
+        createSavepoint(round.transaction);
+      }
       return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
     }
     ShardStatement statement = call.statement();
@@ -216,7 +244,9 @@ final class ReadValidator {
    */
   private boolean revisitsTargetRows(Effects effects, boolean writes, boolean isScatter) {
     if (!writes) {
-      return hasWritten;
+      return hasIndependentSteps
+          ? effects.getAccessedTables().intersects(lockedTables)
+          : hasWritten;
     }
     TableSet targetTables = findTargetTables(effects);
     boolean followsCandidates =
@@ -234,6 +264,45 @@ final class ReadValidator {
         readTables == null
             ? effects.writtenTables()
             : readTables.stream().filter(effects::mayWrite).toList());
+  }
+
+  /** See {@link ShardGateway#separateSteps}. */
+  void separateSteps() {
+    hasIndependentSteps = true;
+  }
+
+  void finishStep() {
+    if (hasIndependentSteps) {
+      lockedTables = TableSet.EMPTY;
+    }
+  }
+
+  /** Must be called before each validated call that writes or locks in a transaction. */
+  void recordValidatedWrite(BucketSet callBuckets, ShardCall call, SessionSettings settings) {
+    Effects effects = call.statement().effects();
+    // The next attempt may choose other rows, which are free.
+    skipsLockedRows |= effects.hasFlag(Effects.Flag.OBSERVES_LOCKS);
+    if (effects.hasFlag(Effects.Flag.SCANS_ROWS) && !skipsLockedRows) {
+      writeLocks.addWrite(callBuckets, call, settings);
+    }
+  }
+
+  boolean maySkipKeyLocks() {
+    return !locksExistingKeys && canRepeatAttempt();
+  }
+
+  void requireKeyLocks() {
+    locksExistingKeys = true;
+  }
+
+  /** Adopts the locks that earlier attempts needed: the writes of the one that got furthest. */
+  void adoptLocks(ReadValidator previous) {
+    locksExistingKeys = previous.locksExistingKeys;
+    WriteLocks earlier = previous.earlierWriteLocks;
+    earlierWriteLocks =
+        earlier != null && earlier.getWriteCount() > previous.writeLocks.getWriteCount()
+            ? earlier
+            : previous.writeLocks;
   }
 
   /** Must be called with the first batch of each call that writes or locks. */
@@ -574,16 +643,25 @@ final class ReadValidator {
                         || current.writes()
                         || transaction != null && transaction.hasWritten(id))
             .collect(Collectors.toSet());
+    var request =
+        new CutRequest(
+            shardIds,
+            current.tables(),
+            heldShardIds,
+            current.hasSeveralRounds() && !heldShardIds.isEmpty(),
+            isBrief ? current.briefHoldMillis() : current.holdMillis(),
+            isBrief);
+    CompletableFuture<Void> locked = CompletableFuture.allOf();
+    if (current.heldWriteMillis() > 0 && earlierWriteLocks != null && transaction != null) {
+      createSavepoint(transaction);
+      locked =
+          earlierWriteLocks
+              .lockRows(session, transaction)
+              .thenRun(() -> startNanos = System.nanoTime());
+    }
     cut =
-        CutCoordinator.of(client)
-            .takeCut(
-                new CutRequest(
-                    shardIds,
-                    current.tables(),
-                    heldShardIds,
-                    current.hasSeveralRounds() && !heldShardIds.isEmpty(),
-                    isBrief ? current.briefHoldMillis() : current.holdMillis(),
-                    isBrief))
+        locked
+            .thenCompose(_ -> CutCoordinator.of(client).takeCut(request))
             .whenComplete((_, _) -> cutNanos = getElapsedNanos());
     if (current.exportsHeldCut()) {
       List<Integer> availableShardIds =

@@ -112,6 +112,9 @@ public interface ShardGateway extends ScatterGateway {
    */
   void supersedeReads();
 
+  /** Returns a gateway whose calls can each see any part of a concurrent transaction. */
+  ShardGateway withoutValidation();
+
   /** Returns a gateway whose calls report to {@code watch} instead of being validated. */
   ShardGateway withWatch(CommitWatch watch);
 
@@ -122,6 +125,27 @@ public interface ShardGateway extends ScatterGateway {
    * Declares that the statement uses no row of its earlier calls except those that it has locked.
    */
   void forgetReads();
+
+  /**
+   * Declares that a step can write or lock other rows of a table than an earlier step has locked.
+   * It must then agree with that step, although it cannot share its snapshot.
+   */
+  void separateSteps();
+
+  /** Must be called after each step whose result later steps read. */
+  void finishStep();
+
+  /**
+   * Whether the statement can still be repeated, and no attempt has called {@link
+   * #requireKeyLocks}.
+   */
+  boolean maySkipKeyLocks();
+
+  /** Makes the next attempts lock the existing global unique keys that they find. */
+  void requireKeyLocks();
+
+  /** Returns how often a deadlock has made the statement repeat a lock on all shards. */
+  int getDeadlockCount();
 
   /** Lets a {@link ReadConflictException} undo the writes that the statement makes from now on. */
   void makeWritesUndoable();

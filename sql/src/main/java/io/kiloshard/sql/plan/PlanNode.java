@@ -34,5 +34,6 @@ public sealed interface PlanNode
         RouteNode,
         RowSourceNode,
         SelectParametersNode,
+        SeparateStepsNode,
         SumShardsNode,
         WithNode {}
