@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.sql.plan.RetryInPlaceNode;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
@@ -29,6 +28,7 @@ import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResolveTimesNode;
+import io.kiloshard.sql.plan.RetryInPlaceNode;
 import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.SelectParametersNode;

@@ -1,12 +1,13 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.proxy.routing.ShardGateway;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.error.SqlException;
+import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.concurrent.CompletableFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 /** Runs a {@link io.kiloshard.sql.plan.RetryInPlaceNode}. */
 record RetryInPlaceOperator(Operator input, DeferredOperator inPlace) implements Operator {

@@ -1,9 +1,9 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Statement;

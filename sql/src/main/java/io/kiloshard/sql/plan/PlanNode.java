@@ -30,7 +30,7 @@ public sealed interface PlanNode
         ModifyNode,
         ModifyReferenceNode,
         ResolveTimesNode,
- RetryInPlaceNode,
+        RetryInPlaceNode,
         RouteNode,
         RowSourceNode,
         SelectParametersNode,

@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.plan.RetryInPlaceNode;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Table;
@@ -29,6 +28,7 @@ import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.plan.RetryInPlaceNode;
 import io.kiloshard.sql.planner.TableFetcher.Selectivity;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.rewrite.WhereClauses;
@@ -152,7 +152,8 @@ final class DistributedPlanner {
         ? root
         : new RetryInPlaceNode(
             root,
-            retryContext -> new DistributedPlanner(analysis, description, retryContext).planInPlace());
+            retryContext ->
+                new DistributedPlanner(analysis, description, retryContext).planInPlace());
   }
 
   private PlanNode planInPlace() {

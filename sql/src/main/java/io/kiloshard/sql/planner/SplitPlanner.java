@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.analysis.Comparison;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Comparison;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
@@ -347,7 +347,7 @@ final class SplitPlanner {
   private String renderShardQuery(StepWriter writer) {
     var input = new Span(select.from().getFirst().span().start(), select.whereEnd());
     return formatPartialQuery(
-        index -> columns.get(index).renderer().apply(writer), writer.renderSpan(block, input))
+            index -> columns.get(index).renderer().apply(writer), writer.renderSpan(block, input))
         + renderGroupFilter(writer);
   }
 

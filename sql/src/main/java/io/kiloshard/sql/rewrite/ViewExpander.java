@@ -1,9 +1,7 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.analysis.SourceColumn;
-import java.util.stream.Stream;
-import io.kiloshard.sql.syntax.Expression;
 import static java.util.stream.Collectors.joining;
+
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
@@ -12,6 +10,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Parser;
 import io.kiloshard.sql.syntax.QueryBody;
@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */

@@ -24,7 +24,9 @@ class QueryScriptTest {
         "returning-order",
         "view-rows",
         "functions-after-writes",
-        "composite-values", "skipped-values", "materialized-entries"
+        "composite-values",
+        "skipped-values",
+        "materialized-entries"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);
