@@ -10,6 +10,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
 ), routine AS MATERIALIZED (
   SELECT p.oid::int8, proname AS name, lanname = 'plpgsql' AS is_plpgsql,
          prorettype = 'pg_catalog.trigger'::regtype AS is_trigger, proretset AS returns_set,
+         (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = pronamespace) AS schema,
          prokind = 'a' AS is_aggregate, provolatile <> 'v' AS is_declared_stable,
          EXISTS (SELECT FROM pg_catalog.pg_type
                   WHERE oid = proargtypes[0] AND typtype IN ('c', 'd', 'p')) AS accepts_row,

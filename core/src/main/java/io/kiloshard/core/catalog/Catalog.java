@@ -222,7 +222,8 @@ public record Catalog(
     return views.stream().filter(view -> view.name().equals(name)).findAny();
   }
 
-  private Optional<TableName> resolveName(List<String> nameParts, List<String> searchPath) {
+  /** Returns the table or view that {@code nameParts} mean. */
+  public Optional<TableName> resolveName(List<String> nameParts, List<String> searchPath) {
     List<String> schemas =
         nameParts.size() > 1 ? List.of(nameParts.get(nameParts.size() - 2)) : searchPath;
     return schemas.stream()

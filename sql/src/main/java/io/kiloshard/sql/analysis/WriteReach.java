@@ -33,6 +33,7 @@ public final class WriteReach {
   private final Catalog catalog;
   private final Set<Table> readTables = new HashSet<>();
   private final Set<Table> changedTables = new HashSet<>();
+  private final Set<TableName> excludedTables = new HashSet<>();
   private final Set<Write> visitedWrites = new HashSet<>();
   private boolean precedesInsert;
   private boolean mayReadAnyTable;
@@ -147,6 +148,42 @@ public final class WriteReach {
     }
   }
 
+  /**
+   * Throws 0A000 if {@code searchPath} gives a function or trigger of the statement one of its {@link
+   * TableAccess#excludedTables}.
+   */
+  public static void checkSearchPath(Analysis analysis, List<String> searchPath) {
+    var reach = new WriteReach(analysis.catalog());
+    for (RoutineCalls.Call call : analysis.routineCalls().getCalls()) {
+      reach.addAccess(Objects.requireNonNullElse(call.routine().access(), TableAccess.NONE));
+    }
+    for (Block write : analysis.writes()) {
+      Table table = write.findWrittenTable();
+      if (table != null && (table.hasIndirectWrites() || table.hasTrait(Table.Trait.TRIGGERS))) {
+        listWrites(write).forEach(reach::addNestedWrite);
+      }
+    }
+    reach.checkExcludedTables(searchPath);
+  }
+
+  /** The same for the triggers of an insert into {@code table}. */
+  public static void checkSearchPath(Catalog catalog, Table table, List<String> searchPath) {
+    var reach = new WriteReach(catalog);
+    reach.addNestedWrite(new Write(table, Event.INSERT));
+    reach.checkExcludedTables(searchPath);
+  }
+
+  private void checkExcludedTables(List<String> searchPath) {
+    for (TableName name : excludedTables) {
+      if (catalog.resolveName(List.of(name.name()), searchPath).filter(name::equals).isPresent()) {
+        throw SqlException.unsupported(
+            "a function or trigger of this statement is not supported while search_path makes \"%s\" mean %s"
+                .formatted(name.name(), name),
+            "Change search_path, or qualify the name in the function.");
+      }
+    }
+  }
+
   public boolean mayChange(Table table) {
     return mayChangeAnyTable || changedTables.stream().anyMatch(table::mayShareRows);
   }
@@ -251,6 +288,7 @@ public final class WriteReach {
   }
 
   private void addAccess(TableAccess access) {
+ excludedTables.addAll(access.excludedTables());
     access.reads().forEach(name -> catalog.findTable(name).ifPresent(readTables::add));
     for (TableName name : access.writes()) {
       List<Event> events =

@@ -40,6 +40,7 @@ public final class RoutineAnalyzer {
 
   private final Catalog catalog;
   private final Set<String> sequenceNames;
+  private final SchemaExclusions exclusions;
   private final Map<String, List<RoutineDefinition>> definitionsByName;
   private final Map<String, Routine> routinesByName = new HashMap<>();
   private final Set<String> activeNames = new HashSet<>();
@@ -48,6 +49,7 @@ public final class RoutineAnalyzer {
       Catalog catalog, List<RoutineDefinition> definitions, Set<String> sequenceNames) {
     this.catalog = catalog.withRoutines(List.of());
     this.sequenceNames = sequenceNames;
+ exclusions = new SchemaExclusions(catalog, definitions);
     definitionsByName =
         definitions.stream()
             .filter(definition -> !definition.isTrigger())
@@ -73,7 +75,26 @@ public final class RoutineAnalyzer {
                 Set.of(kind)));
       }
     }
-    return analyzeBody(definition, body, keys, null);
+    Scope ownScope = table.isDistributed() ? Scope.BUCKET : Scope.HOME;
+    Routine routine =
+        exclusions.analyzeRoutine(
+            definition,
+            table.name().schema(),
+            candidate -> candidate.scope() == Scope.ANY_SHARD || candidate.scope() == ownScope,
+            excludedSchemas -> analyzeBody(definition, body, keys, null, excludedSchemas));
+    TableAccess access = routine.access();
+    // A deferred trigger runs under the search path of COMMIT, and can fire any other trigger.
+    return access != null && !access.excludedTables().isEmpty() && mayDeferTriggers()
+        ? Routine.createRefused(
+            definition.name(),
+            definition.acceptsRow(),
+            "has an unqualified name that can mean " + access.excludedTables())
+        : routine;
+  }
+
+  private boolean mayDeferTriggers() {
+    return catalog.tables().stream()
+        .anyMatch(table -> table.hasDeferrableConstraints() && table.hasTrait(Table.Trait.TRIGGERS));
   }
 
   /** See {@link Recomputations}. */
@@ -127,10 +148,18 @@ public final class RoutineAnalyzer {
         requireNonNull(first.access()).addAccess(requireNonNull(second.access())));
   }
 
-  /** Tries without a key, and then with each argument that could be one. */
   private Routine analyzeFunction(RoutineDefinition definition) {
+    return exclusions.analyzeRoutine(
+        definition,
+        definition.schema(),
+        routine -> routine.scope() != Scope.REFUSED,
+        excludedSchemas -> analyzeKeys(definition, excludedSchemas));
+  }
+
+  /** Tries without a key, and then with each argument that could be one. */
+  private Routine analyzeKeys(RoutineDefinition definition, Set<String> excludedSchemas) {
     var body = new RoutineBody(definition.source());
-    Routine unkeyed = analyzeBody(definition, body, List.of(), null);
+    Routine unkeyed = analyzeBody(definition, body, List.of(), null, excludedSchemas);
     for (int index = 0;
         unkeyed.scope() == Scope.REFUSED && index < definition.argumentTypes().size();
         index++) {
@@ -149,7 +178,7 @@ public final class RoutineAnalyzer {
                 definition,
                 body,
                 List.of(new RoutineStatements.KeyVariable(spellings, Set.of(kind))),
-                new Routine.Key(index, kind.name()));
+                new Routine.Key(index, kind.name()), excludedSchemas);
         if (keyed.scope() == Scope.BUCKET) {
           return keyed;
         }
@@ -171,8 +200,8 @@ public final class RoutineAnalyzer {
       RoutineDefinition definition,
       RoutineBody body,
       List<RoutineStatements.KeyVariable> keys,
-      Routine.@Nullable Key key) {
-    var reach = new RoutineStatements(catalog, sequenceNames, definition, keys);
+      Routine.@Nullable Key key, Set<String> excludedSchemas) {
+ var reach = new RoutineStatements(catalog, sequenceNames, definition, keys, excludedSchemas);
     body.getStatements().forEach(reach::analyzeStatement);
     var calledNames = new TreeSet<>(body.listCalledNames());
     calledNames.addAll(new RoutineBody(definition.signature()).listCalledNames());

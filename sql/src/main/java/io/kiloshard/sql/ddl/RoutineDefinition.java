@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RoutineDefinition(
     long oid,
+    String schema,
     String name,
     boolean isPlpgsql,
     boolean isTrigger,

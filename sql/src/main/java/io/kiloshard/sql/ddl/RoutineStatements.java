@@ -56,6 +56,9 @@ final class RoutineStatements {
   private final RoutineDefinition definition;
   private final List<KeyVariable> keys;
 
+  /** The schemas in which no unqualified name is looked up. */
+  private final Set<String> excludedSchemas;
+
   /** The statements that read views, with the views' queries in place. */
   final List<String> expandedTexts = new ArrayList<>();
 
@@ -72,8 +75,10 @@ final class RoutineStatements {
       Catalog catalog,
       Set<String> sequenceNames,
       RoutineDefinition definition,
-      List<KeyVariable> keys) {
-    this.catalog = catalog;
+      List<KeyVariable> keys,
+ Set<String> excludedSchemas) {
+ this.excludedSchemas = excludedSchemas;
+ this.catalog = catalog;
     this.sequenceNames = sequenceNames;
     this.definition = definition;
     this.keys = keys;
@@ -127,12 +132,19 @@ final class RoutineStatements {
           .distinct()
           .toList();
     }
+    List<TableName> relations = listRelations(catalog, names);
+    access =
+        access.addAccess(
+            new TableAccess(
+                Set.of(),
+                Set.of(),
+                relations.stream()
+                    .filter(name -> excludedSchemas.contains(name.schema()))
+                    .collect(Collectors.toSet())));
     List<String> schemas =
-        Stream.concat(
-                catalog.tables().stream().map(Table::name),
-                catalog.views().stream().map(View::name))
-            .filter(name -> names.contains(name.name()))
+        relations.stream()
             .map(TableName::schema)
+            .filter(schema -> !excludedSchemas.contains(schema))
             .distinct()
             .toList();
     return schemas.isEmpty()
@@ -140,6 +152,14 @@ final class RoutineStatements {
         : schemas.stream()
             .map(first -> Stream.concat(Stream.of(first), schemas.stream()).toList())
             .toList();
+  }
+
+  /** Returns the tables and views of all schemas that have one of {@code names}. */
+  static List<TableName> listRelations(Catalog catalog, Set<String> names) {
+    return Stream.concat(
+            catalog.tables().stream().map(Table::name), catalog.views().stream().map(View::name))
+        .filter(name -> names.contains(name.name()))
+        .toList();
   }
 
   private String replaceKeys(String sql, List<Table> namedTables) {
@@ -191,7 +211,7 @@ final class RoutineStatements {
             access.addAccess(
                 new TableAccess(
                     source.isPlainInsertTarget() ? Set.of() : names,
-                    source.isWriteTarget() ? names : Set.of()));
+                    source.isWriteTarget() ? names : Set.of(), Set.of()));
       }
       usesHome |= table == null ? isHomeRelation(source) : table.kind() == Table.Kind.UNSHARDED;
       usesBucket |= source.isDistributed();

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
@@ -43,6 +44,7 @@ record NodePlanner(StatementPlanner planner) {
 
   /** Returns the planning of {@code statement}, and asks no shard before that. */
   Supplier<Plan> matchStatement(ParsedStatement statement) {
+ WriteReach.checkSearchPath(statement.getAnalysis(), planner.getContext().getSearchPath());
     Supplier<Plan> planning =
         UntypedKeys.listCalls(statement.getAnalysis()).isEmpty()
             ? matchTypedKeys(statement)

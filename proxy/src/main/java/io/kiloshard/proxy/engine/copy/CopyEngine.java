@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.copy;
 
+import io.kiloshard.sql.analysis.WriteReach;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -64,7 +65,8 @@ public final class CopyEngine {
         .thenApply(
             _ -> {
               checkRelation(context, copy, columns);
-              return new CopyIn(
+ table.ifPresent(target -> WriteReach.checkSearchPath(context.getGateway().getCatalog(), target, context.getSearchPath()));
+ return new CopyIn(
                   engine,
                   table.orElseThrow(
                       () ->
