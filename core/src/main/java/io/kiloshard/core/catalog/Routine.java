@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * identified by name alone, because only a shard resolves a call.
  *
  * @param isVolatile whether two calls with the same arguments can differ, or a call writes
- * @param isDeclaredStable whether it is STABLE or IMMUTABLE, and so reads its caller's snapshot
+ * @param isDeclaredStable whether it and the functions through which it reads tables are STABLE or
+ *     IMMUTABLE, and so read the caller's snapshot
  * @param acceptsRow whether {@code row.name} can be a call
  * @param key the argument that gives the bucket, for {@link Scope#BUCKET}
  * @param refusalReason why it could leave its bucket, for {@link Scope#REFUSED}

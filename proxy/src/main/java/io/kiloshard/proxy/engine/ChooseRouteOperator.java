@@ -15,12 +15,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link ChooseRouteNode}. */
 record ChooseRouteOperator(
-    RouteOperator route, DeferredOperator distributed, boolean hasRowSideEffects)
+    RouteOperator route, DeferredOperator distributed, boolean hasRowSideEffects, boolean readsLatestRows)
     implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     int bucket = route.findBucket(parameters);
-    boolean fetchesOnDemand = hasRowSideEffects && context.getFetchSize() != QueryContext.ALL_ROWS;
+    boolean fetchesOnDemand =
+        (hasRowSideEffects || readsLatestRows && bucket != BucketResolver.MANY_BUCKETS)
+            && context.getFetchSize() != QueryContext.ALL_ROWS;
     if (bucket == BucketResolver.MANY_BUCKETS) {
       return distributed
           .loadOperator(context)

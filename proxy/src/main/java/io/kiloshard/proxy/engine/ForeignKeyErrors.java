@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.catalog.WriteRules;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -13,6 +14,12 @@ public final class ForeignKeyErrors {
 
   /** Foreign keys are checked after each part, so a later part may have the referenced row. */
   public static SqlException translateSelfReference(SqlException error, Table table) {
+    if (mayHaveCheckedPartialTotal(error, table)) {
+      return SqlException.unsupported(
+          "an INSERT or COPY of this size is not supported, because its trigger would store a partial total: "
+              + error.getMessage(),
+          "Insert fewer rows in each statement, or list them in VALUES.");
+    }
     List<ForeignKey> keys = Objects.requireNonNullElse(table.foreignKeys(), List.of());
     return error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)
             && keys.stream()
@@ -27,5 +34,14 @@ public final class ForeignKeyErrors {
                 + error.getFields().get('n')
                 + "\".")
         : error;
+  }
+
+  /** Tests for a CHECK of another table that has failed in a trigger which recomputes a value. */
+  private static boolean mayHaveCheckedPartialTotal(SqlException error, Table table) {
+    WriteRules rules = table.writeRules();
+    return error.hasSqlState(SqlState.CHECK_VIOLATION)
+        && error.getFields().getOrDefault('W', "").contains("PL/pgSQL")
+        && rules != null
+        && rules.triggers().stream().anyMatch(WriteRules.Trigger::isRecomputation);
   }
 }

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.session;
 
+import java.util.stream.IntStream;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -30,6 +32,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +141,12 @@ public final class ClientStatement {
           SqlState.READ_ONLY_TRANSACTION,
           "cannot execute a schema statement in a read-only transaction");
     }
+    return text.isDdl()
+        ? session.getPortals().prepareForDdl().thenCompose(_ -> runPlan(session, parameters))
+        : runPlan(session, parameters);
+  }
+
+  private CompletableFuture<Result> runPlan(Session session, Parameters parameters) {
     return session.runStatement(
         () ->
             plan != null && isPlanCurrent(session)
@@ -232,6 +241,7 @@ public final class ClientStatement {
     return text.isDdl()
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
         : loadUnusedTypeNames(session)
+            .thenCompose(_ -> castDeclaredTypes(session, this::needsOwnType))
             .thenCompose(_ -> planQuery(session, parameterTypes))
             .thenCompose(query -> restoreDeclaredTypes(session, query))
             .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session));
@@ -265,21 +275,36 @@ public final class ClientStatement {
   private CompletableFuture<PreparedQuery> restoreDeclaredTypes(
       Session session, PreparedQuery query) {
     int[] inferredTypes = query.getDescription().parameterTypes();
-    var lostIndexes = new ArrayList<Integer>();
-    for (int index = 0; plan == null && index < declaredTypes.length; index++) {
-      if (TypeOids.isUserDefined(declaredTypes[index])
-          && !TypeOids.isUserDefined(inferredTypes[index])) {
-        lostIndexes.add(index);
-      }
-    }
-    if (lostIndexes.isEmpty()) {
-      return completedFuture(query);
+    return castDeclaredTypes(session, index -> !TypeOids.isUserDefined(inferredTypes[index]))
+        .thenCompose(
+            hasNewCasts -> hasNewCasts ? planQuery(session, declaredTypes) : completedFuture(query));
+  }
+
+  /** Tests for a parameter whose type a shard may be unable to infer, as in {@code $1 IS NULL}. */
+  private boolean needsOwnType(int index) {
+    return ParameterCasts.lacksTypeContext(text.sql(), index + 1);
+  }
+
+  /**
+   * Adds casts for the parameters of user-defined types that {@code filter} accepts, and tells
+   * whether there were any. Only the first plan does that.
+   */
+  private CompletableFuture<Boolean> castDeclaredTypes(Session session, IntPredicate filter) {
+    int[] indexes =
+        IntStream.range(0, plan == null ? declaredTypes.length : 0)
+            .filter(index -> TypeOids.isUserDefined(declaredTypes[index]))
+            .filter(filter)
+            .toArray();
+    if (indexes.length == 0) {
+      return completedFuture(false);
     }
     return queryTypeNames(session, declaredTypes)
-        .thenCompose(
+        .thenApply(
             names -> {
-              castTypeNames = lostIndexes.stream().collect(toMap(index -> index, names::get));
-              return planQuery(session, declaredTypes);
+              var typeNames = new HashMap<>(castTypeNames);
+              Arrays.stream(indexes).forEach(index -> typeNames.put(index, names.get(index)));
+              castTypeNames = typeNames;
+              return true;
             });
   }
 

@@ -1,5 +1,9 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.sql.analysis.RoutineCalls;
+import io.kiloshard.sql.syntax.Parser;
+import io.kiloshard.sql.rewrite.ViewExpander;
+import io.kiloshard.core.catalog.Catalog;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -52,7 +56,7 @@ final class CursorCommands {
     }
     Analysis analysis = statement.analyzeText(session);
     checkQuery(analysis, command);
-    if (hasSideEffects(analysis)) {
+    if (hasSideEffects(analysis) || callsVolatileFunction(session, analysis)) {
       // The commit of a holdable cursor evaluates all its rows.
       session.getTransaction().beginImplicit();
     }
@@ -69,6 +73,18 @@ final class CursorCommands {
         || !analysis.lockingBlocks().isEmpty()
         || analysis.routineCalls().writesTables()
         || analysis.hasFeature(Analysis.Feature.WRITES_HOME);
+  }
+
+  /** Tests for a function, also in a view, that would see or make changes after the DECLARE. */
+  private static boolean callsVolatileFunction(Session session, Analysis analysis) {
+    Catalog catalog = analysis.catalog();
+    List<String> searchPath = session.getSearchPath();
+    String sql = ViewExpander.expandForAnalysis(analysis, catalog, searchPath).sql();
+    RoutineCalls calls =
+        sql.equals(analysis.sql())
+            ? analysis.routineCalls()
+            : Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath).routineCalls();
+    return calls.readsLatestRows() || calls.writesTables();
   }
 
   /** Applies PostgreSQL's restrictions, since no shard receives the DECLARE. */

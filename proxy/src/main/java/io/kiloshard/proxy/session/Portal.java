@@ -257,6 +257,19 @@ public final class Portal {
     return new RowReader(0, null).awaitBatch(Results.collectRows(remainder, MAX_HOLDABLE_BYTES));
   }
 
+  /**
+   * Buffers the rows of a cursor that streams from transactions of its own, which releases their
+   * table locks. One with too many rows goes on streaming.
+   */
+  CompletableFuture<?> prefetchRows() {
+    if (!isHoldable || state != State.READY || continuation == null || !isDetached) {
+      return DONE;
+    }
+    startLoading();
+    var remainder = new Result(bufferedRows, commandTag, takeContinuation());
+    return new RowReader(0, null).awaitBatch(Results.prefetchRows(remainder, MAX_HOLDABLE_BYTES));
+  }
+
   /** Called for a holdable cursor once its transaction has committed. */
   void detachFromTransaction() {
     isDetached = true;

@@ -97,6 +97,11 @@ public final class PortalRegistry {
                     Portal::bufferRemainingRows));
   }
 
+  /** In PostgreSQL, a cursor that has outlived its transaction blocks no schema change. */
+  CompletableFuture<Void> prepareForDdl() {
+    return Futures.runSequentially(List.copyOf(namedPortals.values()), Portal::prefetchRows);
+  }
+
   void finishCommit() {
     for (Portal portal : namedPortals.values()) {
       if (portal.isHoldable()) {

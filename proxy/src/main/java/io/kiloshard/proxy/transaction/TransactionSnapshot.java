@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
@@ -115,8 +116,8 @@ final class TransactionSnapshot {
   /** A LOCK takes no snapshot, but PostgreSQL imports one only outside a subtransaction. */
   private static boolean precedesSnapshot(ShardStatement statement, boolean hasSavepoints) {
     boolean isLock = statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES);
-    // A lock with known tables is part of a client's write, which does take the snapshot.
-    if (isLock && hasSavepoints && statement.effects().writtenTables() == null) {
+    // A lock with a table in its scope is part of a client's write, which does take the snapshot.
+    if (isLock && hasSavepoints && WriteScope.EMPTY.equals(statement.writeScope())) {
       throw SqlException.unsupported(
           "at isolation level repeatable read, LOCK TABLE cannot follow SAVEPOINT before the first query",
           "Lock the tables before the first savepoint.");

@@ -99,6 +99,11 @@ public final class RoutineCalls {
     return findCall(call -> call.routine.readsTables()) != null;
   }
 
+  /** Tests whether a function reads a table with a new snapshot at each call. */
+  public boolean readsLatestRows() {
+    return findCall(call -> call.routine.readsTables() && !call.routine.isDeclaredStable()) != null;
+  }
+
   /** Tests whether a function writes or locks rows, or advances a sequence. */
   public boolean writesTables() {
     return findCall(call -> call.routine.writesTables()) != null;

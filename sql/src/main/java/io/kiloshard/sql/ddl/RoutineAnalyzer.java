@@ -229,7 +229,7 @@ public final class RoutineAnalyzer {
         reach.readsTables,
         reach.writesTables,
         reach.writesTables || reach.isVolatile,
-        definition.isDeclaredStable(),
+        definition.isDeclaredStable() && !reach.callsVolatileReader,
         definition.returnsSet(),
         definition.isAggregate(),
         definition.acceptsRow(),
@@ -263,6 +263,7 @@ public final class RoutineAnalyzer {
       reach.readsTables |= callee.readsTables();
       reach.writesTables |= callee.writesTables();
       reach.isVolatile |= callee.isVolatile();
+ reach.callsVolatileReader |= callee.readsTables() && !callee.isDeclaredStable();
       reach.access =
           reach.access.addAccess(Objects.requireNonNullElse(callee.access(), TableAccess.NONE));
     }

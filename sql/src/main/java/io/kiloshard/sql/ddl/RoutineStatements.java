@@ -69,6 +69,7 @@ final class RoutineStatements {
   boolean usesHome;
   boolean usesBucket;
   boolean isVolatile;
+  boolean callsVolatileReader;
   @Nullable String refusalReason;
 
   RoutineStatements(

@@ -6,6 +6,7 @@ package io.kiloshard.sql.plan;
  *
  * @param hasRowSideEffects whether a query locks each row or advances a sequence for it, which
  *     rules out reading ahead
+ * @param readsLatestRows whether a function of a query sees the writes between two fetches
  */
-public record ChooseRouteNode(RouteNode route, DeferredPlan distributed, boolean hasRowSideEffects)
+public record ChooseRouteNode(RouteNode route, DeferredPlan distributed, boolean hasRowSideEffects, boolean readsLatestRows)
     implements PlanNode {}

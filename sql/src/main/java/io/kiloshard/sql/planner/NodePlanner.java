@@ -130,7 +130,7 @@ record NodePlanner(StatementPlanner planner) {
             new ChooseRouteNode(
                 choice.route(),
                 context -> new StatementPlanner(context).planStatement(hoistedSql, types).root(),
-                choice.hasRowSideEffects()))
+                choice.hasRowSideEffects(), choice.readsLatestRows()))
         : plan;
   }
 
@@ -210,7 +210,7 @@ record NodePlanner(StatementPlanner planner) {
     return new ChooseRouteNode(
         new RouteNode(query, effects.findSingleKey(), invalidation, analysis.readsNoState()),
         context -> DistributedPlanner.planStatement(analysis, description, context),
-        isQuery && routing.access() != Access.READ);
+        isQuery && routing.access() != Access.READ, isQuery && analysis.routineCalls().readsLatestRows());
   }
 
   private static Plan checkTimeText(Plan plan, Set<TimeTextGuard.ParameterCast> casts) {

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import java.util.List;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Span;
@@ -61,5 +62,32 @@ public final class ParameterCasts {
         cursor.skipBalanced();
       }
     }
+  }
+
+  /**
+   * Tests whether some use of {@code $number} may give it no type, as in {@code $1 IS NULL}. Only the
+   * usual comparisons, casts and entries of VALUES count as giving one.
+   */
+  public static boolean lacksTypeContext(String sql, int number) {
+    List<Token> tokens = Lexer.tokenize(sql);
+    boolean isInsert = tokens.getFirst().is("insert");
+    int depth = 0;
+    for (int index = 1; index < tokens.size() - 1; index++) {
+      Token token = tokens.get(index);
+      Token previous = tokens.get(index - 1);
+      Token next = tokens.get(index + 1);
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+      boolean isCell =
+          isInsert
+              && depth == 1
+              && (previous.is("(") || previous.is(","))
+              && (next.is(")") || next.is(","));
+      if (token.kind() == TokenKind.PARAMETER
+          && token.value().equals(Integer.toString(number))
+          && !(isCell || previous.is("=") || next.is("::"))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

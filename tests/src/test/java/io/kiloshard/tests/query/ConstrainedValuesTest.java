@@ -55,6 +55,20 @@ class ConstrainedValuesTest {
     assertThat(schema.assertSameRows(sql, untypedValue)).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT pg_typeof(?)::text",
+        "SELECT count(*) FROM items WHERE ? IS NOT NULL",
+        "SELECT to_json(?)::text"
+      })
+  void declaredTypeNeedsNoContext(String sql) throws SQLException {
+    var color = new PGobject();
+    color.setType("color");
+    color.setValue("red");
+    assertThat(schema.assertSameRows(sql, color)).isNotEmpty();
+  }
+
   @Test
   void unusedParameterKeepsItsType() throws SQLException, IOException {
     schema.executeOnBoth(

@@ -22,6 +22,9 @@ class OpenDifferencesTest {
   OpenDifferencesTest() throws SQLException {
     schema.executeOnBoth(
         "CREATE TABLE orders (buyer_id bigint PRIMARY KEY, amount int) WITH (shard_key = 'buyer_id')",
+        "CREATE TABLE open_rates (id int PRIMARY KEY, rate int) WITH (reference = true)",
+        "INSERT INTO open_rates VALUES (1, 1)",
+        "CREATE FUNCTION get_open_rate() RETURNS int LANGUAGE sql AS 'SELECT rate FROM open_rates'",
         "INSERT INTO orders SELECT n, 0 FROM generate_series(5, 50, 5) n");
   }
 
@@ -46,5 +49,16 @@ class OpenDifferencesTest {
     schema.executeOnBoth("UPDATE orders SET amount = 0");
     schema.assertSameRows(
         "SELECT count(CASE WHEN amount > 0 THEN (SELECT max(100 / amount) FROM orders) END) FROM orders");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-cursor-calls-function-at-wrong-time.md",
+      withExceptions = AssertionError.class)
+  void cursorFunctionSeesALaterWrite() throws SQLException {
+    schema.executeOnBoth(
+        "DECLARE rates CURSOR FOR SELECT get_open_rate() FROM orders",
+        "UPDATE open_rates SET rate = 2");
+    schema.assertSameRows("FETCH 1 FROM rates");
   }
 }

@@ -91,3 +91,13 @@ SELECT b.buyer FROM buyers b JOIN cards c USING (buyer) WHERE number = 100
 REFUSED ALTER TABLE cards ADD UNIQUE (number) DEFERRABLE
 REFUSED CREATE TABLE measurements (k int, value float8 UNIQUE) WITH (shard_key = 'k')
 REFUSED DROP SCHEMA kiloshard_claims CASCADE
+-- A claim has the stored value, and a later row of an upsert frees no key for an earlier one.
+CREATE TABLE vouchers (id bigint PRIMARY KEY, code varchar(4) UNIQUE) WITH (shard_key = 'id')
+INSERT INTO vouchers VALUES (1, 'abcd ') ON CONFLICT (code) DO NOTHING
+INSERT INTO vouchers VALUES (2, 'abcd ') ON CONFLICT (code) DO NOTHING
+INSERT INTO vouchers SELECT n, n FROM generate_series(2, 6) n
+INSERT INTO vouchers VALUES (2, 'abcd'), (1, 'x') ON CONFLICT (id) DO UPDATE SET code = excluded.code
+INSERT INTO vouchers VALUES (3, '4'), (4, 'y') ON CONFLICT (id) DO UPDATE SET code = excluded.code
+INSERT INTO vouchers VALUES (5, '2'), (2, 'z') ON CONFLICT (id) DO UPDATE SET code = excluded.code
+INSERT INTO vouchers VALUES (1, 'x'), (2, 'abcd'), (3, '2'), (4, '4') ON CONFLICT (id) DO UPDATE SET code = excluded.code
+SELECT * FROM vouchers ORDER BY 1

@@ -37,3 +37,10 @@ REFUSED INSERT INTO events SELECT n, 1 FROM generate_series(1, 12) n
 REFUSED UPDATE events SET number = 0
 DELETE FROM events
 SELECT * FROM totals WHERE buyer_id >= 10 ORDER BY 1
+-- A CHECK must not judge the total of some of the rows.
+CREATE TABLE ledgers (id bigint PRIMARY KEY, total bigint CHECK (total = 0)) WITH (shard_key = 'id')
+CREATE TABLE postings (id bigint, amount int, a int, b int, c int, d int, e int, f int, g int, h int, i int, j int, k int, l int, m int, n int) WITH (shard_key = 'id')
+CREATE FUNCTION total_postings() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE ledgers SET total = (SELECT sum(amount) FROM postings WHERE id = NEW.id) WHERE id = NEW.id; RETURN NULL; END $$
+CREATE TRIGGER total_postings AFTER INSERT ON postings FOR EACH ROW EXECUTE FUNCTION total_postings()
+INSERT INTO ledgers VALUES (1, 0)
+REFUSED INSERT INTO postings SELECT 1, sign(n - 600.5), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0 FROM generate_series(1, 1200) n

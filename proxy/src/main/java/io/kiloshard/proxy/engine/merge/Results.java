@@ -116,6 +116,23 @@ public final class Results {
                     }));
   }
 
+  /** Returns {@code result} with batches joined until they end or exceed {@code minBytes}. */
+  public static CompletableFuture<Result> prefetchRows(Result result, int minBytes) {
+    return prefetchRows(result, minBytes, new RowBatchBuilder());
+  }
+
+  private static CompletableFuture<Result> prefetchRows(
+      Result batch, int minBytes, RowBatchBuilder output) {
+    output.appendBatch(batch.rows());
+    Result.Continuation continuation = batch.continuation();
+    return continuation == null || output.getLength() > minBytes
+        ? CompletableFuture.completedFuture(
+            new Result(output.buildCompact(), batch.commandTag(), continuation))
+        : Futures.yieldEventLoop()
+            .thenCompose(_ -> continuation.fetchNext())
+            .thenCompose(next -> prefetchRows(next, minBytes, output));
+  }
+
   // Completes one shared future, since a chain of composed futures would grow with the result.
   private static void consumeNextBatch(
       Result result,

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -38,7 +39,11 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
             .map(key -> KeyTexts.decodeValues(key, types, parameters))
             .filter(Objects::nonNull)
             .toList();
-    if (shardKey == null || keyTexts.size() < node.keyValues().size()) {
+    // Assignment to varchar(n) can remove trailing spaces.
+    if (shardKey == null
+        || keyTexts.size() < node.keyValues().size()
+        || Stream.concat(shardKey.stream(), keyTexts.stream().flatMap(List::stream))
+            .anyMatch(text -> text.endsWith(" "))) {
       return general.execute(context, parameters);
     }
     boolean canSpeculate = context.getGateway().maySkipKeyLocks();

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine.unique;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
@@ -37,6 +39,12 @@ final class ClaimingWrite {
    */
   private final Map<ClaimStore, Map<UUID, Boolean>> writtenKeys = new HashMap<>();
 
+  /** For each key, the shard keys of the rows that had its values before the statement. */
+  private final Map<ClaimStore, Map<UUID, String>> earlierHolders = new HashMap<>();
+
+  /** The shard keys of the rows that the statement has written so far. */
+  private final Set<String> writtenShardKeys = new HashSet<>();
+
   ClaimingWrite(ClaimKeysOperator plan, QueryContext context) {
     this.plan = plan;
     this.context = context;
@@ -49,6 +57,11 @@ final class ClaimingWrite {
           .computeIfAbsent(store, _ -> new HashMap<>())
           .put(claim.digest(), claim.shardKey());
     }
+  }
+
+  /** Records that a row of shard key {@code holder} has the value with {@code digest}. */
+  void recordHolder(ClaimStore store, UUID digest, String holder) {
+    earlierHolders.computeIfAbsent(store, _ -> new HashMap<>()).put(digest, holder);
   }
 
   /** Makes {@link #findWrittenKey} work for {@code store}. */
@@ -83,12 +96,33 @@ final class ClaimingWrite {
           plan.getMaxBytes());
     }
     List<byte[][]> rows = batch.decodeRows();
+ if (!earlierHolders.isEmpty()) {
+ rows.forEach(this::checkEarlierHolders);
+ }
     return Futures.runSequentially(plan.getStores(), store -> updateClaims(store, rows));
+  }
+
+  /** PostgreSQL checks a row before it writes the next, which therefore cannot free a key for it. */
+  private void checkEarlierHolders(byte[][] row) {
+    String shardKey = Claim.decodeText(row[plan.getVisibleCount()]);
+    writtenShardKeys.add(shardKey);
+    for (ClaimStore store : plan.getStores()) {
+      Claim claim = Claim.decodeColumns(row, getKeyIndex(store), shardKey);
+      String holder =
+          claim == null ? null : earlierHolders.getOrDefault(store, Map.of()).get(claim.digest());
+      if (claim != null && holder != null && !writtenShardKeys.contains(holder)) {
+        throw store.getSql().createViolation(claim.keyValues());
+      }
+    }
+  }
+
+  private int getKeyIndex(ClaimStore store) {
+    return plan.getVisibleCount() + 2 + 2 * plan.getStores().indexOf(store);
   }
 
   private CompletableFuture<?> updateClaims(ClaimStore store, List<byte[][]> rows) {
     int firstIndex = plan.getVisibleCount();
-    int keyIndex = firstIndex + 2 + 2 * plan.getStores().indexOf(store);
+    int keyIndex = getKeyIndex(store);
     Map<UUID, String> reserved = reservations.computeIfAbsent(store, _ -> new HashMap<>());
     Map<UUID, Boolean> written = writtenKeys.get(store);
     var claims = new ArrayList<Claim>();

@@ -247,6 +247,7 @@ record UniqueInsert(
                         holdersByRow.putIfAbsent(rowIndex, holder);
                       } else if (holder != null) {
                         recordViolation(store, claim);
+                        recordHolder(store, claim, holder);
                       }
                     });
               });
@@ -258,7 +259,18 @@ record UniqueInsert(
           store.getSql().key().name(), _ -> store.getSql().createViolation(claim.keyValues()));
     }
 
-    private boolean updatesOnConflict() {
+    /**
+     * DO UPDATE can free the key. A trigger could do that without returning a row.
+     */
+    private void recordHolder(ClaimStore store, Claim claim, String holder) {
+      if (plan.text.getOnConflict() != null
+          && updatesOnConflict()
+          && !plan.text.getTable().hasTrait(Table.Trait.TRIGGERS)) {
+        write.recordHolder(store, claim.digest(), holder);
+      }
+    }
+
+  private boolean updatesOnConflict() {
       return !requireNonNull(plan.text.getOnConflict()).assignments().isEmpty();
     }
 

@@ -1,0 +1,15 @@
+# Five statements got another outcome than in PostgreSQL
+
+Found by model testers: `truncated_unique_key_always_gets_40001`, `reference_write_refused_after_savepoint`, and comparisons with one PostgreSQL.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An upsert succeeded instead of `23505`, if a later row freed an earlier row's global key | Claims were checked after all rows | A row fails if its key was held, and no row of the holder's shard key precedes it | `unique_keys.sql` |
+| ON CONFLICT always got `40001` for `'abcd '` in a unique `varchar(4)` | The proxy claimed the text before its assignment cut the space | A shard computes such a key | `unique_keys.sql` |
+| Under REPEATABLE READ, a reference write after SAVEPOINT got `0A000` | Its internal lock was taken for a client's, if its effects were unknown | The write scope tells them apart | `cursor-effects.sql` |
+| A long INSERT got `23514` from a CHECK on a total that a trigger recomputes | The total was that of the first part | `0A000` with a hint, as for other triggers | `divided-inserts.sql` |
+| `$1 IS NULL` or `to_json($1)` failed if the client declared a user-defined type | The type's OID differs between shards, so it was left to inference | The parameter gets a cast by name unless its context is known to give the type | `ConstrainedValuesTest` |
+
+**Cost.** Such a parameter needs one more round trip when its statement is prepared.
+
+**Limit.** The upsert can still succeed if the table has a trigger, or an earlier row has the holder's shard key. The stored keys are unique either way.
