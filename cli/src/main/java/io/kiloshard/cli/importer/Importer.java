@@ -23,6 +23,8 @@ public final class Importer {
   // The steps whose values describe the import.
   private static final String SOURCE_STEP = "source";
   private static final String SCRIPT_STEP = "script";
+
+  /** Changes once the cluster has the last changes, so that no earlier state of it is cut over. */
   private static final String ID_STEP = "id";
 
   /** In an import that commit 593509b0 began, this replaces the values of the entries' steps. */
@@ -167,7 +169,10 @@ public final class Importer {
           }
           follower.applyLastChanges();
           Sequences.copyPositions(blocker, owner, sequenceNames);
-          SourceDatabase.commitCutover(blocker, steps.get(ID_STEP));
+          String cutoverId = UUID.randomUUID().toString();
+          TargetCluster.recordStep(owner, ID_STEP, cutoverId);
+          steps.put(ID_STEP, cutoverId);
+          SourceDatabase.commitCutover(blocker, cutoverId);
           return Duration.ofNanos(System.nanoTime() - startNanos);
         } catch (SQLException e) {
           follower.close();

@@ -86,11 +86,11 @@ record SourceDatabase(Endpoint endpoint) {
   }
 
   /** Commits the transaction of {@link #blockWrites}, with a mark for {@link #hasCutover}. */
-  static void commitCutover(Connection blocker, @Nullable String importId) throws SQLException {
+  static void commitCutover(Connection blocker, String importId) throws SQLException {
     Queries.execute(
         blocker,
         "COMMENT ON SCHEMA %s IS %s"
-            .formatted(OBJECT_NAME, importId == null ? "NULL" : SqlText.quoteLiteral(importId)));
+            .formatted(OBJECT_NAME, SqlText.quoteLiteral(importId)));
     blocker.commit();
   }
 

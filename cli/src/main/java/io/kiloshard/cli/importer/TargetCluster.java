@@ -127,15 +127,20 @@ final class TargetCluster {
     runTransaction(
         connector,
         connection -> {
-          String sql =
-              "INSERT INTO "
-                  + STEP_TABLE
-                  + " VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET value = excluded.value"
-                  + " WHERE steps.value <> excluded.value RETURNING name";
-          if (!Queries.queryColumn(connection, String.class, sql, name, value).isEmpty()) {
+          if (recordStep(connection, name, value)) {
             work.run(connection);
           }
         });
+  }
+
+  /** Returns false if the step already has {@code value}. */
+  static boolean recordStep(Connection connection, String name, String value) throws SQLException {
+    String sql =
+        "INSERT INTO "
+            + STEP_TABLE
+            + " VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET value = excluded.value"
+            + " WHERE steps.value <> excluded.value RETURNING name";
+    return !Queries.queryColumn(connection, String.class, sql, name, value).isEmpty();
   }
 
   /** Returns the values of the recorded steps by name, or nothing if no import is in progress. */

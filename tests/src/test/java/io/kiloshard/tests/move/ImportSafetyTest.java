@@ -244,6 +244,10 @@ class ImportSafetyTest {
     for (List<String> step : steps) {
       Sql.executeUpdate(target, "INSERT INTO import_progress.steps VALUES (?, ?)", step.toArray());
     }
+    Sql.executeUpdate(
+        target,
+        "UPDATE import_progress.steps SET value = ? WHERE name = 'id'",
+        queryString(source, "SELECT obj_description('kiloshard_import'::regnamespace)"));
 
     assertThat(tryImport("abort").errorOutput()).contains("has been cut over");
     assertThat(tryImport("start").errorOutput()).contains("has been cut over");
@@ -442,6 +446,31 @@ class ImportSafetyTest {
         "CREATE TABLE stores (region region PRIMARY KEY) PARTITION BY HASH (region)");
 
     assertThat(tryImport("check").output()).contains("partition table public.stores by LIST");
+  }
+
+  @Test
+  void earlierStateOfTheClusterIsNotCutOver() throws Exception {
+    executeSql(source, "CREATE TABLE rebates (id serial PRIMARY KEY)");
+    runImport("start");
+    executeSql(
+        target,
+        "CREATE TABLE saved_steps (name text PRIMARY KEY, value text)",
+        "INSERT INTO saved_steps TABLE import_progress.steps");
+    executeSql(source, "INSERT INTO rebates DEFAULT VALUES");
+    runImport("cutover");
+    // A restore to the time before the cutover has this effect.
+    executeSql(
+        target,
+        "DELETE FROM rebates",
+        "CREATE SCHEMA import_progress",
+        "CREATE TABLE import_progress.steps (name text PRIMARY KEY, value text)",
+        "INSERT INTO import_progress.steps TABLE saved_steps");
+
+    assertThat(tryImport("cutover").errorOutput()).contains("run 'import abort'");
+    runImport("abort");
+    runImport("start");
+    runImport("cutover");
+    assertThat(queryLong(target, "SELECT count(*) FROM rebates")).isOne();
   }
 
   @Test
