@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,11 +130,15 @@ final class ShardReplicator {
   void forcePrimary(long term, String target) {
     Map<String, NodeStatus> statuses = replicas.probeNodes();
     ClaimedState current = requireClaim(statuses);
-    if (current.getState().term() != term) {
+    ReplicationState state = current.getState();
+    NodeStatus primary = statuses.get(state.primary());
+    boolean hasPrimary = primary != null && holdsTerm(state, primary);
+    // The caller knows only published terms, and a node can be lost before its term is published.
+    if (state.term() != term && (hasPrimary || replicas.getPublishedTerm() != term)) {
       return;
     }
     NodeStatus status = statuses.get(target);
-    if (status == null || !status.inRecovery() || !status.hasShardData()) {
+    if (status == null || (hasPrimary && !status.inRecovery()) || !status.hasShardData()) {
       throw createRefusal(target + " is not a running standby with the shard's data");
     }
 
@@ -227,15 +232,51 @@ final class ShardReplicator {
             && state.promotable().keySet().stream().anyMatch(replicas::isAgentResponsive));
   }
 
-  /** A server that ran before the shard got its first standby is a primary without an election. */
+  /**
+   * A server that ran before the shard got its first standby is a primary without an election. One
+   * that waits for a standby that the record does not know may have been deposed by that standby.
+   */
   private static boolean holdsTerm(ReplicationState state, NodeStatus primary) {
     return primary.incarnation() == state.primaryIncarnation()
-        || (!primary.inRecovery() && state.promotable().isEmpty());
+        || (!primary.inRecovery()
+            && state.promotable().isEmpty()
+            && (!state.hasUnknownRoles() || primary.requiredStandbys().isEmpty()));
+  }
+
+  /**
+   * Handles the servers that were promoted in terms that the record has lost, and returns whether
+   * it has acted. A valid lease proves that a server is the current primary. Without that proof,
+   * the server restarts, so that its disk can be compared with those of all other nodes.
+   */
+  private boolean resolveUnknownPrimaries(ClaimedState current, Map<String, NodeStatus> statuses) {
+    Map<String, NodeStatus> promoted = new TreeMap<>(statuses);
+    promoted.values().removeIf(node -> node.inRecovery() || !node.hasShardData());
+    for (var node : promoted.entrySet()) {
+      if (replicas.enableLease(node.getKey())) {
+        startTerm(current, node.getKey(), node.getValue(), node.getValue().incarnation());
+        return true;
+      }
+    }
+    if (!statuses
+        .keySet()
+        .containsAll(Candidates.listMembers(current.getState(), statuses, replicas))) {
+      return false;
+    }
+    for (String name : promoted.keySet()) {
+      String upstream =
+          statuses.keySet().stream().filter(other -> !other.equals(name)).findAny().orElse(name);
+      LOG.info("Restarting {}, whose term is unknown", name);
+      replicas.restartNode(name, Repair.NONE, upstream);
+    }
+    return !promoted.isEmpty();
   }
 
   private void electPrimary(ClaimedState current, Map<String, NodeStatus> statuses) {
+    if (current.getState().hasUnknownRoles() && resolveUnknownPrimaries(current, statuses)) {
+      return;
+    }
     Map<String, NodeStatus> candidates =
-        Candidates.findCandidates(current.getState(), statuses, replicas);
+        Candidates.findServableCandidates(current.getState(), statuses, replicas);
     if (candidates.isEmpty()) {
       reportWait(current.getState(), statuses);
     }
@@ -264,7 +305,7 @@ final class ShardReplicator {
     if (nowMillis - waitReportMillis >= WAIT_REPORT_INTERVAL_MILLIS) {
       waitReportMillis = nowMillis;
       LOG.warn(
-          "No node is known to hold every acknowledged write. The election needs the current disks of {}, and {} answer;"
+          "No node is known to hold every acknowledged write. The election needs the current disks of {} and an agent, and {} answer;"
               + " 'kiloshard shard switchover --force' overrides it",
           Candidates.listMembers(state, statuses, replicas),
           new TreeSet<>(statuses.keySet()));
@@ -276,8 +317,7 @@ final class ShardReplicator {
     ReplicationState previous = current.getState();
     standbys = null;
     current.writeState(
-        ReplicationState.createTerm(
-            previous.term() + 1,
+        previous.createNextTerm(
             name,
             status.incarnation(),
             status.hasShardData() ? status.lsn() : 0,

@@ -41,7 +41,7 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
     if (shardKey == null || keyTexts.size() < node.keyValues().size()) {
       return general.execute(context, parameters);
     }
-    boolean canSpeculate = context.getGateway().canSpeculate();
+    boolean canSpeculate = context.getGateway().maySkipKeyLocks();
     Supplier<CompletableFuture<Result>> transactionalInsert =
         () ->
             general.insertRow(
