@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -27,20 +28,33 @@ public final class SessionDefaults {
         FROM (SELECT ?::text) names (parameter_name)
       """;
 
+  /** Lists the stored custom defaults, so that they can be told from the server owner's. */
+  private static final String CUSTOM_NAMES_PARAMETER = "kiloshard.custom_defaults";
+
   private SessionDefaults() {}
 
   public static void storeDefaults(Connection connection, ClusterConfig config)
       throws SQLException {
+    var custom = new TreeMap<>(SessionParameters.selectCustomDefaults(config));
+    // The others apply to a whole server, or only to its logs and plans.
+    Queries.queryColumn(connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
+        .forEach(custom::remove);
+    var clauses = new ArrayList<String>();
+    for (String name : Queries.queryColumn(connection, String.class, "SELECT string_to_table((" + READ_SQL + "), ',')", CUSTOM_NAMES_PARAMETER)) {
+      clauses.add("RESET " + SqlText.quoteIdentifier(name));
+    }
+    clauses.add("RESET " + CUSTOM_NAMES_PARAMETER);
+    if (!custom.isEmpty()) {
+      custom.put(CUSTOM_NAMES_PARAMETER, String.join(",", custom.keySet()));
+    }
+    for (var defaults : List.of(SessionParameters.selectUniformDefaults(config), custom)) {
+      defaults.forEach(
+          (name, value) -> clauses.add("SET " + SqlText.quoteIdentifier(name) + " = " + SqlText.quoteLiteral(value)));
+    }
     Queries.execute(
         connection,
-        SessionParameters.selectUniformDefaults(config).entrySet().stream()
-            .map(
-                entry ->
-                    "ALTER DATABASE %s SET %s = %s"
-                        .formatted(
-                            ClusterConfig.DATABASE_NAME,
-                            entry.getKey(),
-                            SqlText.quoteLiteral(entry.getValue())))
+        clauses.stream()
+            .map(clause -> "ALTER DATABASE " + ClusterConfig.DATABASE_NAME + " " + clause)
             .collect(Collectors.joining(";")));
   }
 

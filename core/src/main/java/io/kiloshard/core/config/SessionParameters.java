@@ -72,6 +72,13 @@ public final class SessionParameters {
     return defaults;
   }
 
+  /** Returns the configured parameters of extensions and applications. */
+  public static Map<String, String> selectCustomDefaults(ClusterConfig config) {
+    Map<String, String> selected = selectForShards(config);
+    selected.keySet().removeIf(name -> !name.contains("."));
+    return selected;
+  }
+
   /** Returns the entries of section {@code postgresql} that a proxy applies at each login. */
   public static Map<String, String> selectForProxies(ClusterConfig config) {
     return selectParameters(config, true);
@@ -91,10 +98,10 @@ public final class SessionParameters {
     return selected;
   }
 
-  /** An agent depends on its backends' warnings, so no shard may suppress them by default. */
+  /** An agent depends on its backends' warnings, so no shard may suppress them by default. Each database has its own search path, which precedes the configuration file's. */
   private static boolean isAppliedAtLogin(String name) {
     return PROXY_DEFAULTS.containsKey(name)
         || FIXED_VALUES.containsKey(name)
-        || name.equals("client_min_messages");
+        || name.equals("client_min_messages") || name.equals("search_path");
   }
 }

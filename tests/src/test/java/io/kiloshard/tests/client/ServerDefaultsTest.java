@@ -7,6 +7,7 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -37,6 +38,8 @@ class ServerDefaultsTest {
             .withPostgresParameter("Default_Transaction_Isolation", "repeatable read")
             .withPostgresParameter("statement_timeout", "1min")
             .withPostgresParameter("client_min_messages", "error")
+ .withPostgresParameter("search_path", "public, shop")
+ .withPostgresParameter("shop.currency", "EUR")
             .start();
   }
 
@@ -99,6 +102,31 @@ class ServerDefaultsTest {
       assertThat(queryString(connection, "SHOW statement_timeout")).isEqualTo("1min");
       assertThat(queryString(connection, "SHOW client_min_messages")).isEqualTo("error");
       assertThat(queryString(connection, "SHOW transaction_isolation")).isEqualTo("serializable");
+    }
+  }
+
+  @Test
+  void configuredSearchPathApplies() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(connection, "CREATE SCHEMA shop", "CREATE TABLE shop.carts (id int)", "RESET ALL");
+
+      assertThat(queryLong(connection, "SELECT count(*) FROM carts")).isZero();
+    }
+  }
+
+  @Test
+  void customDefaultDoesNotDependOnTheConfigurationFileOfAServer() throws Exception {
+    assertThat(
+            cluster.queryShards(
+                "SELECT 'shop.currency=EUR' = ANY (setconfig) FROM pg_db_role_setting WHERE setrole = 0"))
+        .containsOnly(List.of("t"));
+    try (Connection shard = cluster.openShardConnection("shard-0")) {
+      SessionDefaults.storeDefaults(shard, cluster.getConfig().withOverrides(Map.of(), Map.of("shop.region", "north")));
+      SessionDefaults.storeDefaults(shard, cluster.getConfig());
+
+      assertThat(queryString(shard, "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0"))
+          .contains("shop.currency=EUR")
+          .doesNotContain("shop.region");
     }
   }
 
