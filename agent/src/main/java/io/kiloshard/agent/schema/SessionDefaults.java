@@ -37,10 +37,16 @@ public final class SessionDefaults {
       throws SQLException {
     var custom = new TreeMap<>(SessionParameters.selectCustomDefaults(config));
     // The others apply to a whole server, or only to its logs and plans.
-    Queries.queryColumn(connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
+    Queries.queryColumn(
+            connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
         .forEach(custom::remove);
     var clauses = new ArrayList<String>();
-    for (String name : Queries.queryColumn(connection, String.class, "SELECT string_to_table((" + READ_SQL + "), ',')", CUSTOM_NAMES_PARAMETER)) {
+    for (String name :
+        Queries.queryColumn(
+            connection,
+            String.class,
+            "SELECT string_to_table((" + READ_SQL + "), ',')",
+            CUSTOM_NAMES_PARAMETER)) {
       clauses.add("RESET " + SqlText.quoteIdentifier(name));
     }
     clauses.add("RESET " + CUSTOM_NAMES_PARAMETER);
@@ -49,7 +55,9 @@ public final class SessionDefaults {
     }
     for (var defaults : List.of(SessionParameters.selectUniformDefaults(config), custom)) {
       defaults.forEach(
-          (name, value) -> clauses.add("SET " + SqlText.quoteIdentifier(name) + " = " + SqlText.quoteLiteral(value)));
+          (name, value) ->
+              clauses.add(
+                  "SET " + SqlText.quoteIdentifier(name) + " = " + SqlText.quoteLiteral(value)));
     }
     Queries.execute(
         connection,

@@ -89,8 +89,7 @@ record SourceDatabase(Endpoint endpoint) {
   static void commitCutover(Connection blocker, String importId) throws SQLException {
     Queries.execute(
         blocker,
-        "COMMENT ON SCHEMA %s IS %s"
-            .formatted(OBJECT_NAME, SqlText.quoteLiteral(importId)));
+        "COMMENT ON SCHEMA %s IS %s".formatted(OBJECT_NAME, SqlText.quoteLiteral(importId)));
     blocker.commit();
   }
 

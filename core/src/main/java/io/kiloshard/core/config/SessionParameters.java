@@ -98,10 +98,14 @@ public final class SessionParameters {
     return selected;
   }
 
-  /** An agent depends on its backends' warnings, so no shard may suppress them by default. Each database has its own search path, which precedes the configuration file's. */
+  /**
+   * An agent depends on its backends' warnings, so no shard may suppress them by default. Each
+   * database has its own search path, which precedes the configuration file's.
+   */
   private static boolean isAppliedAtLogin(String name) {
     return PROXY_DEFAULTS.containsKey(name)
         || FIXED_VALUES.containsKey(name)
-        || name.equals("client_min_messages") || name.equals("search_path");
+        || name.equals("client_min_messages")
+        || name.equals("search_path");
   }
 }

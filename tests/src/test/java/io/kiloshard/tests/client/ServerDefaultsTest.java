@@ -38,8 +38,8 @@ class ServerDefaultsTest {
             .withPostgresParameter("Default_Transaction_Isolation", "repeatable read")
             .withPostgresParameter("statement_timeout", "1min")
             .withPostgresParameter("client_min_messages", "error")
- .withPostgresParameter("search_path", "public, shop")
- .withPostgresParameter("shop.currency", "EUR")
+            .withPostgresParameter("search_path", "public, shop")
+            .withPostgresParameter("shop.currency", "EUR")
             .start();
   }
 
@@ -121,7 +121,8 @@ class ServerDefaultsTest {
                 "SELECT 'shop.currency=EUR' = ANY (setconfig) FROM pg_db_role_setting WHERE setrole = 0"))
         .containsOnly(List.of("t"));
     try (Connection shard = cluster.openShardConnection("shard-0")) {
-      SessionDefaults.storeDefaults(shard, cluster.getConfig().withOverrides(Map.of(), Map.of("shop.region", "north")));
+      SessionDefaults.storeDefaults(
+          shard, cluster.getConfig().withOverrides(Map.of(), Map.of("shop.region", "north")));
       SessionDefaults.storeDefaults(shard, cluster.getConfig());
 
       assertThat(queryString(shard, "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0"))
