@@ -6,9 +6,14 @@
 
 **Cause.** PostgreSQL evaluates a cheaper condition before the bucket filter. The DDL had no existing target table, so no foreign rows were deleted.
 
-**Fix.** The DDL deletes them. **Queries are still affected**; no row of the copy is returned or changed.
+**Fix.** The DDL deletes them. The filter is now the cheapest condition of its scan: it has no cast or comparison, and `FilterCosts` lowers the cost of its built-in
+functions in each shard's database. Tables that are joined within buckets had no filter at all, and get one from `JoinedTableFilters`.
 
-**Test.** `SchemaChangeDuringMoveTest.createsAPartitionDespiteOutdatedRowsInTheDefaultPartition`; `evaluatesNoConditionOnOutdatedRows` is expected to fail.
+**Test.** `SchemaChangeDuringMoveTest.createsAPartitionDespiteOutdatedRowsInTheDefaultPartition`, `evaluatesNoConditionOnOutdatedRows`.
 
-**Attempts and costs.** Turning every data error into `40001` during a move would hide real ones. A filter made of functions with a lower declared cost would
-run first, but shards at bookkeeping version 3 lack them. Neither was built.
+**Attempts and costs.** Turning every data error into `40001` during a move would hide real ones. Cheap copies of the functions in schema `kiloshard` would fail on
+shards that a rolling upgrade has not reached, and PostgreSQL searches for a `LANGUAGE internal` function by name at each execution. A filtered scan now hashes
+every row that it visits, also in joined tables.
+
+A statement on one bucket has no filter. Its comparison of the key costs one operator, so only a condition of one operator that is written before it, in a scan
+without an index, can still see another key's outdated row.

@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.schema.FilterCosts;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -112,6 +113,7 @@ final class ShardSupervisor implements AutoCloseable {
       SchemaMigrator.migrateSchema(connection);
       ShardRoles.synchronizeRoles(connection, agent.getConfig());
       SessionDefaults.storeDefaults(connection, agent.getConfig());
+      FilterCosts.lowerCosts(connection);
       ShardInfo current =
           agent.getRoutingTable().findShard(shard.id()).filter(this::hasSamePrimary).orElse(shard);
       newRuntime = new ShardRuntime(agent, current, epoch, ShardSchema.readCatalog(connection));

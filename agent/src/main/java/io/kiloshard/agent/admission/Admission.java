@@ -62,6 +62,12 @@ public record Admission(
   }
 
   @Override
+  public boolean locksAllMembers() {
+    return getBuckets().isEmpty()
+        && statement.profile.statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES);
+  }
+
+  @Override
   public long getHoldBudgetMillis() {
     return statement.request.holdBudgetMillis()
         - TimeUnit.NANOSECONDS.toMillis(

@@ -59,6 +59,11 @@ public final class BucketGate {
       return true;
     }
 
+    /** Tests for a table lock that its transaction takes on every member before it continues. */
+    default boolean locksAllMembers() {
+      return false;
+    }
+
     /**
      * Called when a cutover holds the statement. It must not delay admitted statements meanwhile.
      */
@@ -149,9 +154,11 @@ public final class BucketGate {
               new SqlException(
                   SqlState.SERIALIZATION_FAILURE,
                   "a bucket moved to the shard after the transaction took its snapshot")));
+    } else if (transaction != null && transaction.hasLostPart(buckets)) {
+      request.reject(new Failed(createAbortError()));
     } else if (holds.isEmpty() || !holdRequest(request, transaction)) {
       if (transaction != null) {
-        transaction.writtenBuckets = transaction.writtenBuckets.union(request.getWrittenBuckets());
+        transaction.recordRequest(request);
       }
       var ticket = new Ticket(statements, request.getWrittenBuckets(), false);
       ticket.mayUseRows = request.mayUseRows();
@@ -173,6 +180,12 @@ public final class BucketGate {
     holds.add(hold);
     hold.completeIfDrained();
     return hold;
+  }
+
+  private static SqlException createAbortError() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the transaction was rolled back because it blocked a bucket move");
   }
 
   private boolean hasSealedHold() {
@@ -243,6 +256,10 @@ public final class BucketGate {
     private @Nullable Consumer<SqlException> abortHandler;
     private int blockedCutoverCount;
     private boolean mayUseRows;
+    private boolean hasLockedAllMembers;
+
+    /** The value of {@code sequence} from which the transaction blocks every shard's cutovers. */
+    private long blockingSequence = Long.MAX_VALUE;
 
     private Ticket(Set<Ticket> registry, BucketSet writtenBuckets, boolean keepsSnapshot) {
       this.registry = registry;
@@ -296,9 +313,27 @@ public final class BucketGate {
       return writtenBuckets.intersects(hold.buckets);
     }
 
+    private void recordRequest(Request request) {
+      BucketSet written = request.getWrittenBuckets();
+      writtenBuckets = writtenBuckets.union(written);
+      if (request.locksAllMembers()) {
+        hasLockedAllMembers = true;
+      } else if (hasLockedAllMembers && !written.isEmpty()) {
+        blockingSequence = Math.min(blockingSequence, sequence);
+      }
+    }
+
+    /** Whether one of {@code buckets} has arrived by a cutover that aborted the source's part. */
+    private boolean hasLostPart(BucketSet buckets) {
+      return blockingSequence != Long.MAX_VALUE && hasActivationAfter(blockingSequence, buckets);
+    }
+
     public boolean predatesActivation(BucketSet buckets) {
-      return keepsSnapshot
-          && buckets.stream().anyMatch(bucket -> activationSequences[bucket] > ticketSequence);
+      return keepsSnapshot && hasActivationAfter(ticketSequence, buckets);
+    }
+
+    private boolean hasActivationAfter(long earlierSequence, BucketSet buckets) {
+      return buckets.stream().anyMatch(bucket -> activationSequences[bucket] > earlierSequence);
     }
   }
 
@@ -322,10 +357,7 @@ public final class BucketGate {
      * those that have now blocked {@code minBlockedCount}, unless they are committing.
      */
     public void abortBlockers(int minBlockedCount) {
-      var error =
-          new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "the transaction was rolled back because it blocked a bucket move");
+      SqlException error = createAbortError();
       for (Ticket blocker : findBlockers().toList()) {
         if (++blocker.blockedCutoverCount >= minBlockedCount && blocker.abortHandler != null) {
           blocker.abortHandler.accept(error);

@@ -321,22 +321,26 @@ public record Table(
    * @param qualifier the table's name or alias in the statement, as SQL
    */
   public String formatBucketExpression(String qualifier) {
-    return formatBucketExpression(qualifier, getShardKeyColumn().name());
+    return formatMaskedHash(qualifier, getShardKeyColumn().name(), TypeOids.INT8)
+        + "::pg_catalog.int4";
   }
 
-  private String formatBucketExpression(String qualifier, String keyAlias) {
-    Column key = getShardKeyColumn();
+  /** Hashes an integer key as {@code integerTypeOid}. The integer types have equal hashes. */
+  private String formatMaskedHash(String qualifier, String keyAlias, int integerTypeOid) {
     String value = qualifier + "." + SqlText.quoteIdentifier(keyAlias);
-    String hash =
-        kind == Kind.CHILD
-            ? value
-            : switch (key.typeOid()) {
-              case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 ->
-                  "pg_catalog.hashint8extended(" + value + ", 0)";
-              case TypeOids.UUID -> "pg_catalog.uuid_hash_extended(" + value + ", 0)";
-              default -> "pg_catalog.hashtextextended(" + value + ", 0)";
-            };
-    return "(" + hash + " & " + Buckets.MASK + ")::pg_catalog.int4";
+    String function =
+        switch (getShardKeyColumn().typeOid()) {
+          case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 ->
+              switch (integerTypeOid) {
+                case TypeOids.INT2 -> "hashint2extended";
+                case TypeOids.INT4 -> "hashint4extended";
+                default -> "hashint8extended";
+              };
+          case TypeOids.UUID -> "uuid_hash_extended";
+          default -> "hashtextextended";
+        };
+    String hash = kind == Kind.CHILD ? value : "pg_catalog." + function + "(" + value + ", 0)";
+    return "(" + hash + " & " + Buckets.MASK + ")";
   }
 
   /** Returns a predicate that keeps the rows of {@code buckets}. Not for reference tables. */
@@ -350,8 +354,9 @@ public record Table(
 
   /**
    * Returns a predicate that keeps the rows of the buckets in a {@code BucketSet.toBitmap}
-   * parameter. PostgreSQL estimates that {@code <>} keeps nearly all rows, so the plan does not
-   * change.
+   * parameter. PostgreSQL estimates that IS NOT NULL keeps nearly all rows, so the plan does not
+   * change. It evaluates the predicate before any other that calls a function, because it has no
+   * cast, a subscript has no cost, and each agent lowers the costs of these functions.
    */
   public String formatBucketFilter(String qualifier, int parameterNumber) {
     return formatBucketFilter(qualifier, getShardKeyColumn().name(), parameterNumber);
@@ -359,7 +364,7 @@ public record Table(
 
   /** As above, where a column alias list gives the shard key the name {@code keyAlias}. */
   public String formatBucketFilter(String qualifier, String keyAlias, int parameterNumber) {
-    return "pg_catalog.get_bit($%d::pg_catalog.bytea, %s) <> 0"
-        .formatted(parameterNumber, formatBucketExpression(qualifier, keyAlias));
+    return "(ARRAY[true])[pg_catalog.get_bit($%d::pg_catalog.bytea, %s)] IS NOT NULL"
+        .formatted(parameterNumber, formatMaskedHash(qualifier, keyAlias, getShardKeyColumn().typeOid()));
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.proxy.engine.merge.Results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -43,6 +44,8 @@ public final class ClientStatement {
   private @Nullable List<String> parameterTypeNames;
   private @Nullable Catalog plannedCatalog;
   private List<String> plannedSearchPath = List.of();
+  private boolean looksUpOids;
+  private boolean hasUserDefinedType;
 
   /** The description that the client relies on, or null while a new plan may still change it. */
   private @Nullable Description fixedDescription;
@@ -95,6 +98,7 @@ public final class ClientStatement {
     return queryTypeNames(session, getParameterTypes())
         .thenApply(
             names -> {
+              checkParameterOids(session);
               parameterTypeNames = names;
               return names;
             });
@@ -132,6 +136,22 @@ public final class ClientStatement {
     }
   }
 
+  /** Closes the connection if it knows the OIDs of another home shard. */
+  void recordOids(Session session) {
+    if (looksUpOids) {
+      session.getKnownOids().recordLookup();
+    }
+    if (hasUserDefinedType) {
+      session.getKnownOids().recordDescription();
+    }
+  }
+
+  private void checkParameterOids(Session session) {
+    if (hasUserDefinedType && Arrays.stream(getParameterTypes()).anyMatch(TypeOids::isUserDefined)) {
+      session.getKnownOids().checkDescriptions();
+    }
+  }
+
   CompletableFuture<Result> execute(Session session, Parameters parameters) {
     if (text.isDdl() && session.getTransaction().isReadOnly() && !text.isLock()) {
       throw new SqlException(
@@ -149,7 +169,7 @@ public final class ClientStatement {
   /** See {@link Operator#routeStatement}. */
   CompletableFuture<Optional<RoutedStatement>> routeStatement(
       Session session, Parameters parameters) {
-    return plan != null && isPlanCurrent(session)
+    return plan != null && isPlanCurrent(session) && !looksUpOids
         ? plan.routeStatement(session, parameters)
         : Operator.NOT_ROUTED;
   }
@@ -158,6 +178,15 @@ public final class ClientStatement {
   private CompletableFuture<Result> executePlan(
       PreparedQuery current, Session session, Parameters parameters) {
     CompletableFuture<Result> result = current.execute(session, parameters);
+    if (looksUpOids) {
+      // The execution can have followed a redirect to another home shard.
+      result =
+          result.thenCompose(
+              rows ->
+                  Results.cleanUpOnFailure(
+                      completedFuture(session).thenAccept(this::recordOids).thenApply(_ -> rows),
+                      () -> Results.closeAll(List.of(rows))));
+    }
     return session.getGateway().hasSingleSnapshot()
             && session.isInTransactionBlock()
             && text.command() == null
@@ -187,10 +216,20 @@ public final class ClientStatement {
     Catalog catalog = session.getGateway().getPlanningCatalog();
     // Bound values are encoded for the first plan's parameter types.
     int[] parameterTypes = plan == null ? declaredTypes : plan.getDescription().parameterTypes();
+    checkParameterOids(session);
+    // Planning resolves the declared OIDs, and would report an outdated one as an unknown type.
+    if (Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined)) {
+      session.getKnownOids().recordLookup();
+    }
     return createPlan(session, parameterTypes)
         .thenApply(
             newPlan -> {
-              checkResultType(newPlan.getDescription());
+              Description description = newPlan.getDescription();
+              checkParameterOids(session);
+              checkResultType(description);
+              looksUpOids = KnownOids.isLookup(text, declaredTypes, description);
+              hasUserDefinedType = description.hasUserDefinedType();
+              recordOids(session);
               plan = newPlan;
               plannedCatalog = catalog;
               plannedSearchPath = session.getSearchPath();

@@ -69,18 +69,6 @@ final class UserTypes {
 
   private final Map<Integer, Layout> layouts = new HashMap<>();
   private @Nullable Catalog loadedCatalog;
-  private OptionalInt firstHomeShardId = OptionalInt.empty();
-
-  /**
-   * Records that the client may learn OIDs from the present home shard. Returns false if it may
-   * have learned some from another.
-   */
-  boolean recordHomeShard(ShardGateway gateway) {
-    if (firstHomeShardId.isEmpty()) {
-      firstHomeShardId = OptionalInt.of(gateway.getHomeShardId());
-    }
-    return firstHomeShardId.getAsInt() == gateway.getHomeShardId();
-  }
 
   Layout getLayout(int typeOid) {
     return layouts.getOrDefault(typeOid, SCALAR);

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import java.util.ArrayList;
 import static io.kiloshard.core.catalog.SqlText.formatColumnList;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
@@ -22,7 +23,6 @@ import io.kiloshard.sql.syntax.Splicer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,11 +96,10 @@ record StepWriter(
     if (select != null) {
       select.expandTableCommand(splicer);
     }
-    for (Source source : block.getSources()) {
-      if (isRendered.test(source.getItem().span())) {
-        addSourceEdits(splicer, block, source);
-      }
-    }
+    List<Source> sources =
+        block.getSources().stream().filter(source -> isRendered.test(source.getItem().span())).toList();
+    sources.forEach(source -> addSourceEdits(splicer, block, source));
+    addFilters(splicer, block, sources);
     for (Block.Nested nested : block.getNestedBlocks()) {
       if (isRendered.test(nested.span())) {
         addSubqueryEdits(splicer, nested.block(), nested.span());
@@ -128,8 +127,6 @@ record StepWriter(
             .getGroupableColumns()
             .forEach(column -> splicer.insertText(groupByEnd, ", " + column.getSql()));
       }
-    } else if (anchor.tables().contains(source)) {
-      addAnchorFilters(splicer, block, source);
     }
   }
 
@@ -225,16 +222,22 @@ record StepWriter(
     return Intermediate.formatColumn(index);
   }
 
-  private void addAnchorFilters(Splicer splicer, Block block, Source source) {
+  private void addFilters(Splicer splicer, Block block, List<Source> sources) {
+    var predicates = new ArrayList<String>();
+    var joinedTables = new ArrayList<Source>();
+    for (Source source : sources) {
+      if (anchor.tables().contains(source)) {
+        predicates.addAll(source.getPushedFilters());
+        predicates.add(filterParameter > 0 ? source.formatBucketFilter(filterParameter) : "");
+        predicates.add(operandTable == null || operandTable == source ? "" : "false");
+        predicates.add(condition);
+      } else if (filterParameter > 0 && source.isDistributed() && anchor.coversSource(source)) {
+        joinedTables.add(source);
+      }
+    }
+    predicates.addAll(new JoinedTableFilters(splicer, joinedTables, filterParameter).addFilters(block));
     String filter =
-        Stream.concat(
-                source.getPushedFilters().stream(),
-                Stream.of(
-                    filterParameter > 0 ? source.formatBucketFilter(filterParameter) : "",
-                    operandTable == null || operandTable == source ? "" : "false",
-                    condition))
-            .filter(predicate -> !predicate.isEmpty())
-            .collect(joining(" AND "));
+        predicates.stream().filter(predicate -> !predicate.isEmpty()).collect(joining(" AND "));
     if (!filter.isEmpty()) {
       WhereClauses.extendClause(splicer, block, filter);
     }

@@ -34,7 +34,7 @@ class OpenTransactionMoveTest {
             .valueStream()
             .mapToInt(bucket -> bucket.asInt())
             .filter(bucket -> bucket != Buckets.HOME_BUCKET)
-            .limit(3)
+            .limit(4)
             .map(
                 bucket ->
                     IntStream.iterate(1, key -> key + 1)
@@ -50,8 +50,8 @@ class OpenTransactionMoveTest {
           """
           CREATE TABLE items (buyer int, product int REFERENCES products ON DELETE CASCADE,
             PRIMARY KEY (buyer, product)) WITH (shard_key = 'buyer')""",
-          "INSERT INTO products VALUES (1, 0), (2, 0)",
-          "INSERT INTO items VALUES (%d, 1), (%d, 2)".formatted(keys[0], keys[1]));
+          "INSERT INTO products VALUES (1, 0), (2, 0), (3, 0)",
+          "INSERT INTO items VALUES (%d, 1), (%d, 2), (%d, 3)".formatted(keys[0], keys[1], keys[3]));
       for (int key : keys) {
         executeSql(connection, "INSERT INTO copied_first VALUES (%d, 100)".formatted(key));
       }
@@ -102,6 +102,18 @@ class OpenTransactionMoveTest {
         }
       }
       assertSqlState("40001", connection, "SELECT balance FROM copied_first WHERE id = " + keys[2]);
+    }
+  }
+
+  @Test
+  void transactionThatCutoverAbortsDoesNotReadOnWithoutItsCascade() throws Exception {
+    String query = "SELECT count(*) FROM items WHERE buyer = " + keys[3];
+    try (Connection connection = cluster.openConnection()) {
+      moveDuringStatement(connection, keys[3], "DELETE FROM products WHERE id = 3");
+      try (Connection reader = cluster.openConnection()) {
+        assertThat(queryLong(reader, query)).isOne();
+      }
+      assertSqlState("40001", connection, query);
     }
   }
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * DDL while a shard has rows of bucket 0 without owning it. Tables are copied and cleaned in the
@@ -305,15 +304,35 @@ class SchemaChangeDuringMoveTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-second-copy-causes-errors.md")
   void evaluatesNoConditionOnOutdatedRows() throws SQLException {
     Sql.executeSql(
         connection,
-        "CREATE TABLE items (id int, amount int) WITH (shard_key = 'id')",
-        "INSERT INTO items SELECT n, 0 FROM " + MOVING_KEYS);
+        "CREATE TABLE items (id int, amount int, pattern text) WITH (shard_key = 'id')",
+        "CREATE TABLE owners (id int) WITH (shard_key = 'id')",
+        "INSERT INTO items SELECT n, 0, '(' FROM " + MOVING_KEYS,
+        "INSERT INTO items SELECT n, 1, 'a' FROM generate_series(1, 20) n",
+        "INSERT INTO owners SELECT generate_series(1, 20)");
     moveUntilCleanup();
-    Sql.executeSql(connection, "DELETE FROM items");
-    assertThat(countRows("items WHERE 100 / amount > 1")).isZero();
+    Sql.executeSql(connection, "DELETE FROM items WHERE amount = 0");
+    for (String selection :
+        List.of(
+            "items WHERE 100 / amount > 1",
+            "items WHERE 'a' ~ pattern",
+            "items JOIN owners USING (id) WHERE 100 / amount > 1",
+            "owners JOIN items USING (id) WHERE 100 / amount > 1",
+            "owners LEFT JOIN items ON items.id = owners.id AND 100 / amount > 1",
+            "items RIGHT JOIN owners ON items.id = owners.id WHERE 100 / amount > 1",
+            "owners WHERE id IN (SELECT id FROM items WHERE 100 / amount > 1)",
+            "owners WHERE NOT EXISTS (SELECT FROM items WHERE id = owners.id AND 100 / amount < 1)",
+            "owners LEFT JOIN (SELECT id, sum(100 / amount) FROM items GROUP BY id) s USING (id) WHERE sum > 1")) {
+      assertThat(countRows(selection)).as(selection).isEqualTo(20);
+    }
+    for (String write :
+        List.of(
+            "UPDATE items SET amount = 1 WHERE 100 / amount > 1",
+            "DELETE FROM owners USING items WHERE items.id = owners.id AND 100 / amount > 1")) {
+      assertThat(Sql.executeUpdate(connection, write)).as(write).isEqualTo(20);
+    }
   }
 
   @Test

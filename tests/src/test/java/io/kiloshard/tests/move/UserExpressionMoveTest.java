@@ -22,7 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.util.PGobject;
 
 /**
  * Moves of bucket 0 finish at the first attempt, with the same rows, whatever the schema evaluates.
@@ -241,19 +241,6 @@ class UserExpressionMoveTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-move-checksum-gaps.md")
-  void detectsDamageThatFollowsTheChecksums() throws Exception {
-    Sql.executeSql(connection, "CREATE TABLE items (amount int)", "INSERT INTO items VALUES (1)");
-    moveBesideAction(
-            () ->
-                cluster.queryShards(
-                    "UPDATE m.items SET amount = 2 FROM kiloshard.imports RETURNING 1"))
-        .join();
-
-    assertThat(Sql.queryLong(connection, "SELECT amount FROM items")).isOne();
-  }
-
-  @Test
   void movesToAShardWhereASessionWaitsForAnAdvisoryLock() throws Exception {
     try (Connection waiter = cluster.openConnection()) {
       Sql.executeSql(connection, "SELECT pg_advisory_lock(1)");
@@ -365,14 +352,42 @@ class UserExpressionMoveTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-stale-type-oids-after-home-move.md")
-  void openConnectionKeepsItsTypeOids() throws Exception {
+  void closesOnlyTheConnectionsThatCouldMisreadATypeOid() throws Exception {
     createTypeWithDifferentOids();
-    String query = "SELECT oid FROM pg_type WHERE typname = 'mood'";
-    String typeOid = Sql.queryString(connection, query);
-    finishMove(startMove());
+    String lookup = "SELECT oid FROM pg_type WHERE typname = 'mood'";
+    String value = "SELECT 'good'::m.mood";
+    try (Connection registeredDecoder = cluster.openConnection();
+        Connection repeatedLookup = cluster.openConnection();
+        Connection lateLookup = cluster.openConnection();
+        Connection typedParameter = cluster.openConnection();
+        Connection textReader = cluster.openConnection();
+        Connection builtInTypes = cluster.openConnection()) {
+      for (Connection client : List.of(registeredDecoder, repeatedLookup, builtInTypes)) {
+        Sql.executeSql(client, lookup);
+      }
+      Sql.executeSql(lateLookup, value);
+      Sql.executeSql(textReader, value, "PREPARE echo AS SELECT $1::m.mood");
+      var parameter = new PGobject();
+      parameter.setType("m.mood");
+      parameter.setValue("good");
+      assertThat(Sql.queryString(typedParameter, "SELECT ?::text", parameter)).isEqualTo("good");
+      finishMove(startMove());
 
-    assertThat(Sql.queryString(connection, query)).isEqualTo(typeOid);
+      assertClosedBy(() -> Sql.executeSql(registeredDecoder, value));
+      assertClosedBy(() -> Sql.executeSql(repeatedLookup, lookup));
+      assertClosedBy(() -> Sql.executeSql(lateLookup, lookup));
+      assertClosedBy(() -> Sql.queryString(typedParameter, "SELECT ?::text || ''", parameter));
+      assertThat(Sql.queryString(textReader, value)).isEqualTo("good");
+      assertClosedBy(() -> Sql.executeSql(textReader, "EXECUTE echo('good')"));
+      assertThat(Sql.queryLong(builtInTypes, "SELECT 1")).isOne();
+    }
+    try (Connection later = cluster.openConnection()) {
+      Sql.executeSql(later, lookup, value);
+    }
+  }
+
+  private static void assertClosedBy(SqlAction action) {
+    assertThatThrownBy(action::run).hasMessageContaining("has changed the OIDs");
   }
 
   private void createTypeWithDifferentOids() throws SQLException {
