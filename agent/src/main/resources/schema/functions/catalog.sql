@@ -65,3 +65,11 @@ IMMUTABLE PARALLEL SAFE RETURN hashtextextended(key COLLATE "C", 0) & 1023;
 
 CREATE OR REPLACE FUNCTION kiloshard.get_bucket(key uuid) RETURNS integer
 IMMUTABLE PARALLEL SAFE RETURN uuid_hash_extended(key, 0) & 1023;
+
+-- Keeps the agent from dropping an index whose CREATE INDEX CONCURRENTLY is still running.
+CREATE OR REPLACE FUNCTION kiloshard.renew_index_build(name text) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_internal_call();
+  INSERT INTO kiloshard.index_builds VALUES (name, clock_timestamp())
+      ON CONFLICT (index_name) DO UPDATE SET renewed_at = excluded.renewed_at;
+$$;

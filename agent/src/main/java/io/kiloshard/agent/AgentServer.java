@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.move.IndexBuildSweeper;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.index.IndexFeed;
 import io.kiloshard.agent.move.ShardMoves;
@@ -105,6 +106,7 @@ public final class AgentServer implements AutoCloseable {
         runtime -> getLoop(runtime.getEventLoop()).installShard(runtime, witness));
     ReplicatedPrimary.install(context);
     ShardMoves.install(context);
+    IndexBuildSweeper.install(context);
     IndexFeed.install(context);
     closeActions.add(CapacityProbe.install(context)::interrupt);
     OldTransactionReporter.install(context);

@@ -122,8 +122,10 @@ public final class CatalogBarrier {
         && !statement.getAccess().changesCatalog()) {
       return true;
     }
+    // A reference write starts with a lock without buckets, which excludes joins until it ends.
     boolean missesCopy =
         !admitted.shardIds().equals(current.shardIds())
+            && statement.getCatalogScope() == Scope.SCHEMA_AND_MEMBERS
             && statement.mayWrite()
             && current.tables().stream()
                 .anyMatch(

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.agent.move.TableChecksums.Difference;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Table;
@@ -41,7 +43,7 @@ record CopyVerifier(
     try (Connection target = writer.openConnection()) {
       differences =
           changes.catchUp(
-              () -> checksumFactory.apply(decoder.listTables()).findDifferences(source, target));
+              () -> checksumFactory.apply(listComparableTables()).findDifferences(source, target));
     }
     if (differences.isEmpty()) {
       return;
@@ -59,6 +61,22 @@ record CopyVerifier(
     if (!differences.isEmpty()) {
       throw new SqlException(SqlState.INTERNAL_ERROR, differences.getFirst().formatMessage());
     }
+  }
+
+  /**
+   * A reference table's foreign key action also adds outbox records of its own on the target. They
+   * only make the index feed read a row again.
+   */
+  private List<MovingTable> listComparableTables() {
+    List<TableName> outboxes =
+        decoder.listTables().stream()
+            .filter(MovingTable::followsReferenceTable)
+            .flatMap(moving -> moving.table().globalIndexes().stream())
+            .map(GlobalIndex::deriveOutboxName)
+            .toList();
+    return decoder.listTables().stream()
+        .filter(moving -> !outboxes.contains(moving.table().name()))
+        .toList();
   }
 
   private List<Difference> compareBetweenReferenceWrites(List<MovingTable> tables)

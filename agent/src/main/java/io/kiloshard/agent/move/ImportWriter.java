@@ -1,5 +1,8 @@
 package io.kiloshard.agent.move;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
@@ -75,6 +78,14 @@ final class ImportWriter implements AutoCloseable {
         .formatted(attemptId, catalog.getLayoutVersion());
   }
 
+  /**
+   * Must precede every statement on the table, because a backend caches inlined index expressions.
+   */
+  private static String formatSetSearchPath(MovingTable moving) {
+    return "SELECT pg_catalog.set_config('search_path', path, true) FROM kiloshard.get_index_search_path(%s) path WHERE path IS NOT NULL"
+        .formatted(SqlText.quoteLiteral(moving.table().name().toSql()));
+  }
+
   /** Opens a connection in replica mode, which skips foreign keys. */
   Connection openConnection() throws SQLException {
     Connection connection = target.getConnection();
@@ -99,7 +110,8 @@ final class ImportWriter implements AutoCloseable {
           Connection connection = statement.getConnection();
           connection.setNetworkTimeout(Runnable::run, SCAN_TIMEOUT_MILLIS);
           statement.execute(
-              "SET LOCAL synchronous_commit = off; DELETE "
+              formatSetSearchPath(moving)
+                  + "; SET LOCAL synchronous_commit = off; DELETE "
                   + selection
                   + ";"
                   + formatRecordBatch(catalog));
@@ -118,7 +130,7 @@ final class ImportWriter implements AutoCloseable {
         copySql,
         (statement, catalog) -> {
           statement.getConnection().setAutoCommit(false);
-          statement.execute("SET LOCAL synchronous_commit = off");
+          statement.execute(formatSetSearchPath(moving) + "; SET LOCAL synchronous_commit = off");
           if (!moving.copiedGeneratedColumns().isEmpty()) {
             Queries.execute(
                 statement.getConnection(),
@@ -156,15 +168,24 @@ final class ImportWriter implements AutoCloseable {
    * transaction.
    */
   void applyChanges(List<RowChange> changes) throws SQLException {
+    // Without foreign keys and triggers, only the order within a table matters. A table that has
+    // gained a column has a new description, which follows the earlier one.
+    var changesByTable = new LinkedHashMap<MovingTable, List<RowChange>>();
+    for (RowChange change : changes) {
+      changesByTable.computeIfAbsent(change.moving(), _ -> new ArrayList<>()).add(change);
+    }
     writeRows(
         null,
         CHANGE_BATCH_KIND,
         (statement, catalog) -> {
-          List<String> statements =
-              changes.stream()
-                  .filter(change -> !change.moving().isObsolete(catalog))
-                  .map(RowChange::sql)
-                  .toList();
+          var statements = new ArrayList<String>();
+          changesByTable.forEach(
+              (moving, tableChanges) -> {
+                if (!moving.isObsolete(catalog)) {
+                  statements.add(formatSetSearchPath(moving));
+                  tableChanges.forEach(change -> statements.add(change.sql()));
+                }
+              });
           boolean isQuery =
               statement.execute(String.join(";", statements) + ";" + formatRecordBatch(catalog));
           for (int index = 0; index < statements.size(); index++) {

@@ -75,6 +75,7 @@ record ClaimTables(CatalogAccess access) {
   private CompletableFuture<?> refillTable(
       Table table, GlobalUniqueKey key, Function<ClaimStore, CompletableFuture<Void>> claimRows) {
     return executeOnMembers("LOCK TABLE " + table.name().toSql() + " IN SHARE MODE")
+        .thenCompose(_ -> SnapshotRules.requireCurrentRows(access.gateway(), table.name()))
         .thenCompose(_ -> executeOnMembers("TRUNCATE " + key.claims().toSql()))
         .thenCompose(_ -> claimRows.apply(new ClaimStore(getCatalog(), table, key)));
   }

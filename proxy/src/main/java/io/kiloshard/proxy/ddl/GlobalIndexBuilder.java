@@ -196,6 +196,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                         isConcurrent ? MAX_STEP_ATTEMPT_COUNT : 1,
                         (access, catalog) ->
                             registerIndex(access, catalog, new GlobalIndexSql(table, index)))
+                    .thenCompose(_ -> SnapshotRules.requireCurrentRows(gateway, table.name()))
                     .thenCompose(
                         _ ->
                             GlobalIndexBackfill.fillOutbox(

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -32,6 +34,9 @@ final class IndexBuilder {
 
   /** How long a failed statement waits for the drop of its builds, which then continues. */
   private static final long DISCARD_TIMEOUT_MILLIS = 1000;
+
+  /** Agents drop a build that has not been renewed for 30 s. */
+  private static final long RENEWAL_INTERVAL_MILLIS = 5000;
 
   private static final Result CREATED = Result.ofCommand("CREATE INDEX");
 
@@ -102,8 +107,14 @@ final class IndexBuilder {
             table.schema(),
             NAME_PREFIX + UUID.nameUUIDFromBytes(finalSql.getBytes(StandardCharsets.UTF_8)));
     List<Integer> shardIds = gateway.getCatalog().shardIds();
-    return Futures.mapConcurrently(shardIds, shardId -> buildOnShard(shardId, table, buildName))
-        .thenCompose(_ -> publishIndex(shardIds, buildName, name))
+    var buildEnd = new CompletableFuture<Void>();
+    return Futures.mapConcurrently(
+            shardIds,
+            shardId ->
+                renewBuild(shardId, buildName, buildEnd)
+                    .thenCompose(_ -> buildOnShard(shardId, table, buildName)))
+        .thenCompose(_ -> publishIndex(buildName, name))
+        .whenComplete((_, _) -> buildEnd.complete(null))
         .exceptionallyCompose(
             failure ->
                 discardBuilds(buildName, SqlException.from(failure))
@@ -111,9 +122,34 @@ final class IndexBuilder {
         .thenApply(_ -> CREATED);
   }
 
+  /**
+   * Renews the build now, and then regularly until {@code buildEnd}. A failure is ignored, because
+   * a shard at bookkeeping version 3 lacks the function.
+   */
+  private CompletableFuture<?> renewBuild(
+      int shardId, TableName buildName, CompletableFuture<Void> buildEnd) {
+    if (buildEnd.isDone()) {
+      return buildEnd;
+    }
+    ShardCall call =
+        ShardCall.ofText(
+                Access.MAINTENANCE, InternalCall.createSql("renew_index_build($1)"), buildName.toSql())
+            .withWriteScope(WriteScope.EMPTY)
+            .withEffects(Effects.READS_SETTINGS);
+    return gateway
+        .createBackgroundGateway()
+        .executeOnShard(shardId, call)
+        .handle(
+            (_, _) ->
+                CompletableFuture.runAsync(
+                    () -> renewBuild(shardId, buildName, buildEnd),
+                    CompletableFuture.delayedExecutor(
+                        RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, gateway.getEventLoop())));
+  }
+
   /** Logs the definition as it is now, because an object that it names can have been renamed. */
   private CompletableFuture<Result> publishIndex(
-      List<Integer> builtShardIds, TableName buildName, String name) {
+      TableName buildName, String name) {
     String quotedName = SqlText.quoteIdentifier(name);
     var rename =
         new DdlStatement.SchemaChange(
@@ -122,19 +158,31 @@ final class IndexBuilder {
     return engine.changeCatalog(
         context.getGateway(),
         context.getSettings(),
-        (access, catalog) -> {
-          if (!builtShardIds.containsAll(catalog.shardIds())) {
-            // The statement is repeated, and then builds only on the shards that have joined.
-            throw new StaleCatalogException();
-          }
-          return access
-              .queryValue(
-                  catalog.shardIds().getFirst(), DEFINITION_SQL, buildName.toSql(), quotedName)
-              .thenCompose(
-                  definition ->
-                      new SchemaChanger(access, context, catalog)
-                          .applyChange(rename, List.of(definition)));
-        });
+        (access, catalog) ->
+            requireBuilds(access, catalog.shardIds(), buildName)
+                .thenCompose(
+                    _ ->
+                        access.queryValue(
+                            catalog.shardIds().getFirst(), DEFINITION_SQL, buildName.toSql(), quotedName))
+                .thenCompose(
+                    definition ->
+                        new SchemaChanger(access, context, catalog)
+                            .applyChange(rename, List.of(definition))));
+  }
+
+  /**
+   * Repeats the statement if a shard has joined or has dropped its build. It then builds only there.
+   */
+  private static CompletableFuture<Void> requireBuilds(
+      CatalogAccess access, List<Integer> shardIds, TableName buildName) {
+    return Futures.mapConcurrently(
+            shardIds, shardId -> access.queryValue(shardId, IS_VALID_SQL, buildName.toSql()))
+        .thenAccept(
+            validities -> {
+              if (validities.contains("f")) {
+                throw new StaleCatalogException();
+              }
+            });
   }
 
   private CompletableFuture<Result> buildOnShard(

@@ -73,8 +73,11 @@ record RowCheck(
 
   CompletableFuture<Boolean> testRows(
       CatalogAccess access, List<Integer> shardIds, ForeignRows foreignRows) {
-    return Futures.mapConcurrently(
-            shardIds, shardId -> access.queryValue(shardId, formatQuery(shardId, foreignRows)))
+    return (table == null
+            ? CompletableFuture.allOf()
+            : SnapshotRules.requireCurrentRows(access.gateway(), table))
+        .thenCompose(_ -> Futures.mapConcurrently(
+            shardIds, shardId -> access.queryValue(shardId, formatQuery(shardId, foreignRows))))
         .thenApply(
             values ->
                 values.stream()

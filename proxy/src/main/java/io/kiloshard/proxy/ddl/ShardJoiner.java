@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import java.util.Map;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -30,6 +31,9 @@ final class ShardJoiner {
 
   /** The SQLSTATE classes of undefined objects, and of the errors of an expression. */
   private static final Pattern FALLBACK_SQL_STATE = Pattern.compile("(22|23|42|P0)...");
+
+  private static final String SEARCH_PATH_SQL =
+      "SELECT coalesce(kiloshard.get_index_search_path($1::text::regclass), pg_catalog.current_setting('search_path'))";
 
   private final CatalogAccess access;
   private final Catalog catalog;
@@ -241,10 +245,14 @@ final class ShardJoiner {
     return generatedNames
         .thenCompose(
             names ->
-                copyColumns(
-                    exact,
-                    table,
-                    Stream.concat(table.listStoredColumnNames().stream(), names.stream()).toList()))
+                access
+                    .queryValue(newShardId, SEARCH_PATH_SQL, table.name().toSql())
+                    .thenCompose(
+                        path ->
+                            copyColumns(
+                                new CatalogAccess(exact.gateway().withSettings(Map.of("search_path", path))),
+                                table,
+                                Stream.concat(table.listStoredColumnNames().stream(), names.stream()).toList())))
         .thenCompose(
             _ ->
                 RowCheck.requireEqualCopies(

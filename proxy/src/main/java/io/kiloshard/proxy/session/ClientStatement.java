@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.merge.Results;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -95,23 +95,13 @@ public final class ClientStatement {
     if (parameterTypeNames != null) {
       return completedFuture(parameterTypeNames);
     }
-    return queryTypeNames(session, getParameterTypes())
+    return UserTypeNames.queryAllNames(session, getParameterTypes())
         .thenApply(
             names -> {
               checkParameterOids(session);
               parameterTypeNames = names;
               return names;
             });
-  }
-
-  private static CompletableFuture<List<String>> queryTypeNames(Session session, int[] typeOids) {
-    List<String> expressions =
-        Arrays.stream(typeOids)
-            .mapToObj(oid -> "pg_catalog.format_type(" + Integer.toUnsignedString(oid) + ", -1)")
-            .toList();
-    return ExpressionList.prepare(session, expressions, new int[0])
-        .thenCompose(list -> list.evaluate(Parameters.EMPTY))
-        .thenApply(names -> Arrays.stream(names).map(name -> new String(name, UTF_8)).toList());
   }
 
   void checkParameters(Parameters parameters) {
@@ -314,7 +304,7 @@ public final class ClientStatement {
     if (lostIndexes.isEmpty()) {
       return completedFuture(query);
     }
-    return queryTypeNames(session, declaredTypes)
+    return UserTypeNames.queryAllNames(session, declaredTypes)
         .thenCompose(
             names -> {
               castTypeNames = lostIndexes.stream().collect(toMap(index -> index, names::get));

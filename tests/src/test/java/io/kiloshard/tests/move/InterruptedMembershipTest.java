@@ -159,6 +159,30 @@ class InterruptedMembershipTest {
   }
 
   @Test
+  void joinFailsNoRunningUpdateOfAPartitionedTable() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE events (id int, total int) PARTITION BY RANGE (total) WITH (shard_key = 'id')",
+        "CREATE TABLE all_events PARTITION OF events DEFAULT",
+        "INSERT INTO events VALUES (1, 0), (2, 0)");
+    try (Connection waiter = cluster.openConnection()) {
+      Sql.executeSql(connection, "BEGIN", "UPDATE events SET total = 1 WHERE id = 1");
+      Sql.executeSql(waiter, "BEGIN", "UPDATE events SET total = 1 WHERE id = 2");
+      var update =
+          CompletableFuture.supplyAsync(
+              () -> Sql.tryExecuteSql(waiter, "UPDATE events SET total = total + 1 WHERE id = 1"),
+              Thread::startVirtualThread);
+      waitForLockWaiters(1);
+      cluster.runCommand("shard", "add", "--no-rebalance");
+      Sql.executeSql(connection, "COMMIT");
+
+      assertThat(update.join()).isEqualTo("success");
+    } finally {
+      cluster.runCommand("shard", "remove", "shard-1");
+    }
+  }
+
+  @Test
   void deletionKeepsTheNodesThatAnotherCommandHasAdded() throws Exception {
     LocalCluster earlier = LocalCluster.open(cluster.getConfigFile());
     cluster.runCommand("shard", "add", "--no-rebalance");

@@ -171,6 +171,32 @@ class JoinReplayTest {
   }
 
   @Test
+  void indexesReferenceRowsWithTheFunctionsOfTheirOwnSchema() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          """
+          CREATE FUNCTION fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper(value);
+          CREATE SCHEMA tenant;
+          SET search_path = tenant;
+          CREATE FUNCTION fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower(value);
+          CREATE FUNCTION get_key(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(value); END';
+          CREATE TABLE tags (name text PRIMARY KEY) WITH (reference = true);
+          CREATE UNIQUE INDEX ON tags (get_key(name));
+          INSERT INTO tags VALUES ('Aa')
+          """);
+    }
+    cluster.runCommand("shard", "add", "--no-rebalance");
+
+    for (var shard : cluster.getStatus().get("shards")) {
+      try (Connection connection = cluster.openShardConnection(shard.get("primary").asText())) {
+        Sql.executeSql(connection, "SET search_path = tenant", "SET enable_seqscan = off");
+        assertThat(Sql.queryLong(connection, "SELECT count(*) FROM tags WHERE get_key(name) = 'aa'")).isOne();
+      }
+    }
+  }
+
+  @Test
   void timedOutIndexBuildLeavesNoIndex() throws SQLException {
     try (Connection builder = cluster.openConnection();
         Connection writer = cluster.openConnection()) {

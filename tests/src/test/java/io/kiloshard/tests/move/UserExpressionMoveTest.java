@@ -136,6 +136,84 @@ class UserExpressionMoveTest {
   }
 
   @Test
+  void indexesRowsWithTheFunctionsOfTheirOwnSchema() throws Exception {
+    Sql.executeSql(
+        connection,
+        """
+        CREATE FUNCTION public.fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper(value);
+        CREATE FUNCTION fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower(value);
+        CREATE FUNCTION get_key(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(value); END';
+        CREATE TABLE names (id int PRIMARY KEY, name text);
+        CREATE INDEX ON names (get_key(name));
+        INSERT INTO names VALUES (1, 'Aa'), (2, 'Bb')
+        """);
+    try {
+      moveBesideWrites("INSERT INTO names VALUES (3, 'Cc')", "UPDATE names SET name = 'Dd' WHERE id = 2");
+
+      Sql.executeSql(connection, "SET enable_seqscan = off");
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM names WHERE get_key(name) IN ('aa', 'cc', 'dd')"))
+          .isEqualTo(3);
+    } finally {
+      Sql.executeSql(connection, "DROP FUNCTION public.fold");
+    }
+  }
+
+  @Test
+  void waitsUntilAnIndexFunctionHasOneMeaning() throws Exception {
+    Sql.executeSql(
+        connection,
+        """
+        CREATE FUNCTION public.fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper(value);
+        CREATE FUNCTION fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower(value);
+        CREATE FUNCTION get_key(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(value); END';
+        CREATE TABLE public.names (name text);
+        CREATE INDEX ON public.names (get_key(name));
+        INSERT INTO public.names VALUES ('Aa')
+        """);
+    try {
+      CompletableFuture<?> move = startMove();
+      Polling.waitUntil(
+          "the move ends or names the function",
+          () -> move.isDone() || readNewLog().contains("ALTER FUNCTION m.get_key(text) SET search_path"));
+      assertThat(move).isNotDone();
+      Sql.executeSql(connection, "ALTER FUNCTION get_key SET search_path = m");
+      move.join();
+
+      Sql.executeSql(connection, "SET enable_seqscan = off");
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM public.names WHERE get_key(name) = 'aa'")).isOne();
+    } finally {
+      Sql.executeSql(connection, "DROP TABLE public.names", "DROP FUNCTION public.fold");
+    }
+  }
+
+  @Test
+  void followsACascadeIntoATableWithAGlobalIndex() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE kinds (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id int PRIMARY KEY, seller int NOT NULL, kind int REFERENCES kinds ON DELETE CASCADE) WITH (shard_key = 'id')",
+        "CREATE INDEX ON items (seller, id) WITH (global = true)",
+        "CREATE TABLE written_last (id int)",
+        "INSERT INTO kinds VALUES (0), (1)",
+        "INSERT INTO items SELECT n, 7, n % 2 FROM generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = 0",
+        "INSERT INTO written_last VALUES (1)");
+    String page = "SELECT id FROM items WHERE seller = 7 ORDER BY id LIMIT 100";
+    List<List<String>> expectedRows = Sql.queryRows(connection, "SELECT id FROM items WHERE kind = 0 ORDER BY id");
+    CompletableFuture<?> move;
+    try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
+      Sql.executeSql(target, "BEGIN", "LOCK m.written_last IN SHARE MODE");
+      move = startMove();
+      Polling.waitUntil(
+          "the target has the rows",
+          () -> Sql.queryLong(target, "SELECT count(*) FROM m.items") > 0);
+      Sql.executeSql(connection, "DELETE FROM kinds WHERE id = 1");
+    }
+    finishMove(move);
+
+    assertThat(Sql.queryRows(connection, page)).isEqualTo(expectedRows);
+  }
+
+  @Test
   void followsUpdatesOfAnIdentityColumn() throws Exception {
     Sql.executeSql(
         connection,
@@ -366,6 +444,7 @@ class UserExpressionMoveTest {
         Sql.executeSql(client, lookup);
       }
       Sql.executeSql(lateLookup, value);
+      Sql.executeSql(textReader, "PREPARE increment AS SELECT $1 + 1", "EXECUTE increment(1)");
       Sql.executeSql(textReader, value, "PREPARE echo AS SELECT $1::m.mood");
       var parameter = new PGobject();
       parameter.setType("m.mood");
