@@ -9,7 +9,6 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.StartTimes;
@@ -138,7 +137,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
             type);
     Integer typeOid = Ints.tryParse(type);
     return (typeOid == null || TypeOids.isUserDefined(typeOid)
-            ? getGateway().execute(Buckets.HOME_BUCKET, call)
+            ? getGateway().executeOnShard(getGateway().getHomeShardId(), call)
             : getGateway().executeOnAnyShard(call))
         .thenApply(result -> readRow(result).getFirst());
   }

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.Arrays;
@@ -52,7 +51,7 @@ public final class UserTypeNames {
     ShardGateway reader =
         gateway.getCatalog().version() == detached.getCatalog().version() ? detached : gateway;
     return (Arrays.stream(typeOids).anyMatch(TypeOids::isUserDefined)
-            ? reader.execute(Buckets.HOME_BUCKET, call)
+            ? reader.executeOnShard(gateway.getHomeShardId(), call)
             : reader.executeOnAnyShard(call))
         .thenApply(
             result -> List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class)));

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import java.util.function.BooleanSupplier;
 import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.merge.Results;
 import static java.util.Objects.requireNonNull;
@@ -95,10 +96,10 @@ public final class ClientStatement {
     if (parameterTypeNames != null) {
       return completedFuture(parameterTypeNames);
     }
+    checkParameterOids(session);
     return UserTypeNames.queryAllNames(session, getParameterTypes())
         .thenApply(
             names -> {
-              checkParameterOids(session);
               parameterTypeNames = names;
               return names;
             });
@@ -126,8 +127,8 @@ public final class ClientStatement {
     }
   }
 
-  /** Closes the connection if it knows the OIDs of another home shard. */
-  void recordOids(Session session) {
+  /** Closes the connection if it knows the OIDs of a shard that has left the cluster. */
+  private void recordOids(Session session) {
     if (looksUpOids) {
       session.getKnownOids().recordLookup();
     }
@@ -159,7 +160,7 @@ public final class ClientStatement {
   /** See {@link Operator#routeStatement}. */
   CompletableFuture<Optional<RoutedStatement>> routeStatement(
       Session session, Parameters parameters) {
-    return plan != null && isPlanCurrent(session) && !looksUpOids
+    return plan != null && isPlanCurrent(session) && !looksUpOids && session.getKnownOids().isUnaffected()
         ? plan.routeStatement(session, parameters)
         : Operator.NOT_ROUTED;
   }
@@ -167,14 +168,20 @@ public final class ClientStatement {
   /** As in PostgreSQL, a query fixes its transaction's snapshot even if it reads no table. */
   private CompletableFuture<Result> executePlan(
       PreparedQuery current, Session session, Parameters parameters) {
+    recordOids(session);
+    BooleanSupplier readsOnlyDefinitions =
+        () -> !text.runsInProxy() && text.isQuery() && KnownOids.readsOnlyDefinitions(analyzeText(session));
+    session.getGateway().setDefinitionReadTest(readsOnlyDefinitions);
     CompletableFuture<Result> result = current.execute(session, parameters);
-    if (looksUpOids) {
-      // The execution can have followed a redirect to another home shard.
+    if (looksUpOids && !isLateBound() && KnownOids.returnsOids(current.getDescription())) {
+      // The execution can follow a redirect to another home shard.
       result =
           result.thenCompose(
               rows ->
                   Results.cleanUpOnFailure(
-                      completedFuture(session).thenAccept(this::recordOids).thenApply(_ -> rows),
+                      completedFuture(readsOnlyDefinitions)
+                          .thenAccept(session.getKnownOids()::checkReturnedOids)
+                          .thenApply(_ -> rows),
                       () -> Results.closeAll(List.of(rows))));
     }
     return session.getGateway().hasSingleSnapshot()
@@ -208,16 +215,16 @@ public final class ClientStatement {
     int[] parameterTypes = plan == null ? declaredTypes : plan.getDescription().parameterTypes();
     checkParameterOids(session);
     // Planning resolves the declared OIDs, and would report an outdated one as an unknown type.
-    if (Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined)) {
+    boolean declaresOids = Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined);
+    if (declaresOids) {
       session.getKnownOids().recordLookup();
     }
     return createPlan(session, parameterTypes)
         .thenApply(
             newPlan -> {
               Description description = newPlan.getDescription();
-              checkParameterOids(session);
               checkResultType(description);
-              looksUpOids = KnownOids.isLookup(text, declaredTypes, description);
+              looksUpOids = declaresOids || text.mayLookUpTypes() || KnownOids.returnsOids(description);
               hasUserDefinedType = description.hasUserDefinedType();
               recordOids(session);
               plan = newPlan;

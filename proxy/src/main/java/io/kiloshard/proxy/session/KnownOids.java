@@ -3,31 +3,44 @@ package io.kiloshard.proxy.session;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
-import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.routing.SessionGateway;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Token;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
- * Closes a connection before it can mix the OIDs of two home shards, since drivers cache what an OID
- * means for the life of a connection. A client that only receives type OIDs, and never looks one
- * up, is not affected.
+ * Keeps a connection's OIDs on one shard, since drivers cache what an OID means for the life of a
+ * connection. After a move of bucket 0, its descriptions and system relations still come from the
+ * former home shard. Once that has left the cluster, the connection is closed before it can mix the
+ * OIDs of two shards, which a client that never looks one up cannot do.
  */
 final class KnownOids {
-  private static final int NO_SHARD = -1;
   private static final Set<String> LOOKUP_NAMES =
       Set.of("pg_type", "regtype", "to_regtype", "format_type");
 
-  private final ShardGateway gateway;
-  private final SessionClient client;
-  private int lookupShardId = NO_SHARD;
-  private int descriptionShardId = NO_SHARD;
+  private enum State {
+    UNUSED,
+    CURRENT,
+    /** Used with a shard that has since left the cluster. */
+    OUTDATED
+  }
 
-  KnownOids(ShardGateway gateway, SessionClient client) {
+  private final SessionGateway gateway;
+  private final SessionClient client;
+  private State lookups = State.UNUSED;
+  private State descriptions = State.UNUSED;
+
+  KnownOids(SessionGateway gateway, SessionClient client) {
     this.gateway = gateway;
     this.client = client;
+    gateway.pinOidShard();
   }
 
   static boolean mayLookUpTypes(List<Token> tokens) {
@@ -39,35 +52,75 @@ final class KnownOids {
     return false;
   }
 
-  /** Tests for a statement that relates OIDs to objects, or whose client has done so. */
-  static boolean isLookup(StatementText text, int[] declaredTypes, Description description) {
+  static boolean returnsOids(Description description) {
     List<Description.Field> fields = description.fields();
-    return text.mayLookUpTypes()
-        || Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined)
-        || fields != null && fields.stream().anyMatch(field -> field.typeOid() == TypeOids.OID);
+    return fields != null && fields.stream().anyMatch(field -> field.typeOid() == TypeOids.OID);
   }
 
+  /** Tests for a statement that needs the home bucket only for what every member has. */
+  static boolean readsOnlyDefinitions(Analysis analysis) {
+    return !analysis.hasFeature(Analysis.Feature.WRITES_HOME)
+        && !analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
+        && !analysis.sql().toLowerCase(Locale.ROOT).contains("last_value")
+        && analysis.root().getSubtreeSources().stream()
+            .filter(source -> source.getItem() instanceof FromItem.TableReference)
+            .allMatch(source -> source.getSubquery() != null || holdsDefinitions(source));
+  }
+
+  private static boolean holdsDefinitions(Source source) {
+    String name = source.getSystemRelationName();
+    return name.startsWith("pg_")
+        ? !name.equals("pg_sequences")
+        : ((FromItem.TableReference) source.getItem()).names().contains("information_schema");
+  }
+
+  /** Must precede each attempt of a statement. */
+  void selectShard() {
+    if (usesHomeShard()) {
+      return;
+    }
+    if (!gateway.getCatalog().shardIds().contains(gateway.getHomeShardId())) {
+      lookups = lookups == State.UNUSED ? lookups : State.OUTDATED;
+      descriptions = descriptions == State.UNUSED ? descriptions : State.OUTDATED;
+    }
+    if (lookups != State.CURRENT && descriptions != State.CURRENT) {
+      gateway.pinOidShard();
+    }
+  }
+
+  private boolean usesHomeShard() {
+    return gateway.getHomeShardId() == gateway.findOwner(Buckets.HOME_BUCKET);
+  }
+
+  /** Whether no move of bucket 0 affects the connection's statements. */
+  boolean isUnaffected() {
+    return usesHomeShard() && lookups != State.OUTDATED && descriptions != State.OUTDATED;
+  }
+
+  /** Records a statement that relates OIDs to objects, or whose client has done so. */
   void recordLookup() {
-    checkShard(lookupShardId);
-    checkDescriptions();
-    lookupShardId = gateway.getHomeShardId();
+    closeIf(lookups == State.OUTDATED || descriptions == State.OUTDATED);
+    lookups = State.CURRENT;
   }
 
   /** Records a statement that has a parameter or a column of a user-defined type. */
   void recordDescription() {
-    checkShard(lookupShardId);
-    if (descriptionShardId == NO_SHARD) {
-      descriptionShardId = gateway.getHomeShardId();
-    }
+    closeIf(lookups == State.OUTDATED);
+    descriptions = descriptions == State.UNUSED ? State.CURRENT : descriptions;
   }
 
   /** Must precede a use of the OIDs in an earlier description. */
   void checkDescriptions() {
-    checkShard(descriptionShardId);
+    closeIf(descriptions == State.OUTDATED);
   }
 
-  private void checkShard(int shardId) {
-    if (shardId != NO_SHARD && shardId != gateway.getHomeShardId()) {
+  /** Must precede rows with OIDs, which only a read of definitions takes from a former home shard. */
+  void checkReturnedOids(BooleanSupplier readsOnlyDefinitions) {
+    closeIf(!usesHomeShard() && !readsOnlyDefinitions.getAsBoolean());
+  }
+
+  private void closeIf(boolean mixesOids) {
+    if (mixesOids) {
       var error =
           new SqlException(
               SqlState.ADMIN_SHUTDOWN,

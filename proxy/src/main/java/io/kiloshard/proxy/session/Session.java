@@ -132,7 +132,6 @@ public final class Session implements QueryContext {
   public Portal bindPortal(String name, ClientStatement statement, Parameters parameters) {
     transaction.checkStatementAllowed(statement.getText());
     statement.checkParameters(parameters);
-    statement.recordOids(this);
     var portal = new Portal(this, statement, parameters, false);
     portal.register(name);
     return portal;
@@ -383,12 +382,13 @@ public final class Session implements QueryContext {
     portals.recordSettings(getSettingValues());
     // The first retry may follow a change that preceded the statement.
     return gateway.runStatement(
-        retryIndex < 2
-            ? attempt
-            : () -> {
-              gateway.allowNewerCatalogs();
-              return attempt.get();
-            });
+        () -> {
+          if (retryIndex >= 2) {
+            gateway.allowNewerCatalogs();
+          }
+          knownOids.selectShard();
+          return attempt.get();
+        });
   }
 
   SessionServices getServices() {

@@ -1,5 +1,8 @@
 package io.kiloshard.tests.move;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.postgresql.util.PGobject;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.cli.local.LocalCluster;
@@ -183,6 +186,46 @@ class InterruptedMembershipTest {
   }
 
   @Test
+  void removalOfTheHomeShardClosesOnlyTheConnectionsThatCouldMisreadAnOid() throws Exception {
+    Sql.executeSql(connection, "CREATE TYPE mood AS ENUM ('good')");
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    cluster.runCommand("bucket", "move", "0", "--to", "shard-1");
+    // The proxy follows the redirect.
+    Sql.executeSql(connection, "SELECT FROM rates_id_seq");
+    String lookup = "SELECT oid FROM pg_type WHERE typname = 'mood'";
+    String value = "SELECT 'good'::mood";
+    try (Connection registeredDecoder = cluster.openConnection();
+        Connection repeatedLookup = cluster.openConnection();
+        Connection lateLookup = cluster.openConnection();
+        Connection typedParameter = cluster.openConnection();
+        Connection textReader = cluster.openConnection();
+        Connection builtInTypes = cluster.openConnection()) {
+      for (Connection client : List.of(registeredDecoder, repeatedLookup, builtInTypes)) {
+        Sql.executeSql(client, lookup);
+      }
+      Sql.executeSql(lateLookup, value);
+      Sql.executeSql(textReader, value, "PREPARE echo AS SELECT $1::mood");
+      Sql.executeSql(textReader, "PREPARE increment AS SELECT $1 + 1", "EXECUTE increment(1)");
+      var parameter = new PGobject();
+      parameter.setType("mood");
+      parameter.setValue("good");
+      assertThat(Sql.queryString(typedParameter, "SELECT ?::text", parameter)).isEqualTo("good");
+      cluster.runCommand("shard", "remove", "shard-1");
+
+      assertClosedBy(() -> Sql.executeSql(registeredDecoder, value));
+      assertClosedBy(() -> Sql.executeSql(repeatedLookup, lookup));
+      assertClosedBy(() -> Sql.executeSql(lateLookup, lookup));
+      assertClosedBy(() -> Sql.queryString(typedParameter, "SELECT ?::text || ''", parameter));
+      assertThat(Sql.queryString(textReader, value)).isEqualTo("good");
+      assertClosedBy(() -> Sql.executeSql(textReader, "EXECUTE echo('good')"));
+      assertThat(Sql.queryLong(builtInTypes, "SELECT 1")).isOne();
+    }
+    try (Connection later = cluster.openConnection()) {
+      Sql.executeSql(later, lookup, value);
+    }
+  }
+
+  @Test
   void deletionKeepsTheNodesThatAnotherCommandHasAdded() throws Exception {
     LocalCluster earlier = LocalCluster.open(cluster.getConfigFile());
     cluster.runCommand("shard", "add", "--no-rebalance");
@@ -190,6 +233,10 @@ class InterruptedMembershipTest {
 
     assertThat(cluster.getConfig().findNode("shard-1")).isPresent();
     cluster.runCommand("shard", "remove", "shard-1");
+  }
+
+  private static void assertClosedBy(ThrowingCallable action) {
+    assertThatThrownBy(action).hasMessageContaining("has changed the OIDs");
   }
 
   private static String listPoints(Path archive) {

@@ -1,7 +1,7 @@
 package io.kiloshard.tests.move;
 
+import org.postgresql.jdbc.PgResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
@@ -425,48 +425,36 @@ class UserExpressionMoveTest {
           var statement = later.prepareStatement(query)) {
         assertThat(statement.getMetaData().getColumnTypeName(1)).contains("mood");
       }
-      assertThatThrownBy(earlierStatement::execute).hasMessageContaining("has changed the OIDs");
+      earlierStatement.execute();
+      assertThat(earlierStatement.getMetaData().getColumnTypeName(1)).contains("mood");
     }
   }
 
   @Test
-  void closesOnlyTheConnectionsThatCouldMisreadATypeOid() throws Exception {
+  void openConnectionKeepsItsTypeOids() throws Exception {
     createTypeWithDifferentOids();
-    String lookup = "SELECT oid FROM pg_type WHERE typname = 'mood'";
-    String value = "SELECT 'good'::m.mood";
-    try (Connection registeredDecoder = cluster.openConnection();
-        Connection repeatedLookup = cluster.openConnection();
-        Connection lateLookup = cluster.openConnection();
-        Connection typedParameter = cluster.openConnection();
-        Connection textReader = cluster.openConnection();
-        Connection builtInTypes = cluster.openConnection()) {
-      for (Connection client : List.of(registeredDecoder, repeatedLookup, builtInTypes)) {
-        Sql.executeSql(client, lookup);
-      }
-      Sql.executeSql(lateLookup, value);
-      Sql.executeSql(textReader, "PREPARE increment AS SELECT $1 + 1", "EXECUTE increment(1)");
-      Sql.executeSql(textReader, value, "PREPARE echo AS SELECT $1::m.mood");
-      var parameter = new PGobject();
-      parameter.setType("m.mood");
-      parameter.setValue("good");
-      assertThat(Sql.queryString(typedParameter, "SELECT ?::text", parameter)).isEqualTo("good");
-      finishMove(startMove());
+    Sql.executeSql(connection, "CREATE TABLE people (id serial, mood mood)", "INSERT INTO people (mood) VALUES ('good')");
+    String query = "SELECT oid FROM pg_type WHERE typname = 'mood'";
+    String typeOid = Sql.queryString(connection, query);
+    var parameter = new PGobject();
+    parameter.setType("mood");
+    parameter.setValue("good");
+    assertThat(Sql.queryString(connection, "SELECT ?::text", parameter)).isEqualTo("good");
+    finishMove(startMove());
 
-      assertClosedBy(() -> Sql.executeSql(registeredDecoder, value));
-      assertClosedBy(() -> Sql.executeSql(repeatedLookup, lookup));
-      assertClosedBy(() -> Sql.executeSql(lateLookup, lookup));
-      assertClosedBy(() -> Sql.queryString(typedParameter, "SELECT ?::text || ''", parameter));
-      assertThat(Sql.queryString(textReader, value)).isEqualTo("good");
-      assertClosedBy(() -> Sql.executeSql(textReader, "EXECUTE echo('good')"));
-      assertThat(Sql.queryLong(builtInTypes, "SELECT 1")).isOne();
+    assertThat(Sql.queryString(connection, query)).isEqualTo(typeOid);
+    assertThat(Sql.queryString(connection, "SELECT enumlabel FROM pg_enum WHERE enumtypid = " + typeOid))
+        .isEqualTo("good");
+    assertThat(Sql.queryString(connection, "SELECT pg_typeof(?)::text", parameter)).isEqualTo("mood");
+    try (var statement = connection.createStatement()) {
+      var columns = (PgResultSet) statement.executeQuery("SELECT mood FROM people");
+      assertThat(columns.getColumnOID(1)).asString().isEqualTo(typeOid);
     }
-    try (Connection later = cluster.openConnection()) {
-      Sql.executeSql(later, lookup, value);
+    // A sequence's value is on the new home shard only.
+    Sql.executeSql(connection, "SELECT setval('people_id_seq', 50)");
+    for (String source : List.of("people_id_seq", "pg_sequences WHERE schemaname = 'm'")) {
+      assertThat(Sql.queryRows(connection, "SELECT * FROM " + source).getFirst()).contains("50");
     }
-  }
-
-  private static void assertClosedBy(SqlAction action) {
-    assertThatThrownBy(action::run).hasMessageContaining("has changed the OIDs");
   }
 
   private void createTypeWithDifferentOids() throws SQLException {
