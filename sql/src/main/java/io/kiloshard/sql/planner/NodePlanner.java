@@ -7,7 +7,9 @@ import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
@@ -26,6 +28,7 @@ import io.kiloshard.sql.rewrite.UntypedKeys;
 import io.kiloshard.sql.rewrite.WriteGuard;
 import io.kiloshard.sql.syntax.Insert;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -155,9 +158,11 @@ record NodePlanner(StatementPlanner planner) {
 
   private static PlanNode createUnsplitNode(TypedStatement statement) {
     Analysis analysis = statement.analysis();
-    Table target = analysis.findTarget();
+    Block write =
+        Objects.requireNonNullElse(ReferenceEntries.findWriteInQuery(analysis), analysis.root());
+    Table target = write.findWrittenTable();
     if (target != null && target.kind() == Table.Kind.REFERENCE) {
-      var statements = new ReferenceWritePlan(analysis, target);
+      var statements = new ReferenceWritePlan(analysis, write, statement.countColumns());
       ShardStatement home =
           ShardStatement.ofTableWrite(
                   target, statements.getHomeSql(), statement.getParameterTypes())

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads pages through one proxy while they change through another, and while buckets move. */
@@ -62,6 +63,23 @@ class PageCacheTest {
         schema) {
       reader.close();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      emptyValue = "",
+      textBlock =
+"""
+''                   | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 20
+          WITH (global = true) | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 20
+          ''                   | SELECT * FROM events ORDER BY id LIMIT 20
+          ''                   | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 1000
+          ''                   | SELECT * FROM events WHERE buyer IN (%d, %d)
+          ''                   | (SELECT * FROM events WHERE buyer = %d LIMIT 5) UNION ALL (SELECT * FROM events WHERE buyer = %d LIMIT 5)
+          """)
+  void queryShowsNoCommitWithoutTheEarlierOnes(String indexOptions, String query) throws Exception {
+    OrderedInserts.assertQueryShowsBothRows(cluster, indexOptions, query);
   }
 
   @ParameterizedTest
