@@ -335,6 +335,34 @@ class SchemaChangeDuringMoveTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsNoRowWhileItWaitsForACascade(boolean isReleased) throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE kinds (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id int PRIMARY KEY, kind int REFERENCES kinds ON DELETE CASCADE, note text)",
+        "INSERT INTO kinds VALUES (1), (2)",
+        "INSERT INTO items VALUES (1, 1), (2, 2)");
+    if (isReleased) {
+      moveUntilCleanup();
+    } else {
+      moveUntilImportOf("z.last");
+      Polling.waitUntil("the target has the rows", () -> Sql.queryLong(target, "SELECT count(*) FROM m.items") == 2);
+      Sql.executeSql(connection, "UPDATE items SET note = 'late'");
+    }
+    Connection copy = isReleased ? source : target;
+    try (Connection first = cluster.openConnection()) {
+      Sql.executeSql(first, "BEGIN", "DELETE FROM m.kinds WHERE id = 2");
+      Sql.executeSql(copy, "ROLLBACK");
+      Polling.waitUntil(
+          "the move waits for the second row",
+          () -> Sql.queryLong(copy, "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted") > 0);
+
+      Sql.executeSql(connection, "SET lock_timeout = '10s'", "DELETE FROM kinds WHERE id = 1");
+    }
+  }
+
   @Test
   void cleanupFindsARowThatACascadeMovesToACleanedPartition() throws SQLException {
     Sql.executeSql(

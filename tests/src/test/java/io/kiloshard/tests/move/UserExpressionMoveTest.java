@@ -214,6 +214,38 @@ class UserExpressionMoveTest {
   }
 
   @Test
+  void movesTablesThatAreHashPartitionedByAnEnum() throws Exception {
+    createTypeWithDifferentOids();
+    Sql.executeSql(connection, "CREATE TYPE region AS ENUM ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h', 'i', 'j')");
+    var writes = new ArrayList<String>();
+    for (String table : List.of("keyed", "keyless")) {
+      Sql.executeSql(
+          connection,
+          """
+          CREATE TABLE %1$s (id int, region region, total int%2$s) PARTITION BY HASH (region);
+          CREATE TABLE %1$s_0 PARTITION OF %1$s FOR VALUES WITH (modulus 2, remainder 0);
+          CREATE TABLE %1$s_1 PARTITION OF %1$s FOR VALUES WITH (modulus 2, remainder 1);
+          INSERT INTO %1$s SELECT n, r, 1 FROM generate_series(1, 3) n, unnest(enum_range(NULL::region)) r
+          """
+              .formatted(table, table.equals("keyed") ? ", PRIMARY KEY (id, region)" : ""));
+      writes.add(
+          """
+          DELETE FROM %1$s WHERE id = 1; UPDATE %1$s SET total = 5 WHERE id = 2;
+          INSERT INTO %1$s SELECT 4, region, 7 FROM %1$s WHERE id = 3
+          """
+              .formatted(table));
+    }
+    moveBesideWrites(writes.toArray(String[]::new));
+
+    for (String table : List.of("keyed", "keyless")) {
+      for (char region = 'a'; region <= 'j'; region++) {
+        assertThat(Sql.queryLong(connection, "SELECT sum(total) FROM %s WHERE region = '%s'".formatted(table, region)))
+            .isEqualTo(13);
+      }
+    }
+  }
+
+  @Test
   void followsUpdatesOfAnIdentityColumn() throws Exception {
     Sql.executeSql(
         connection,

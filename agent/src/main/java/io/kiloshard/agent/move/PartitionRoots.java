@@ -1,0 +1,59 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The partitions whose rows move through their top-level table. PostgreSQL hashes an enum by its
+ * OIDs, so a row can belong to another partition on the target.
+ */
+record PartitionRoots(Map<TableName, TableName> rootsByPartition) {
+  static final PartitionRoots NONE = new PartitionRoots(Map.of());
+
+  /** The operator class of an enum, and of a type that can contain one, is polymorphic. */
+  private static final String LIST_SQL =
+      """
+      SELECT leaf_schema.nspname, leaf.relname, root_schema.nspname, root.relname
+        FROM pg_class leaf JOIN pg_namespace leaf_schema ON leaf_schema.oid = leaf.relnamespace
+        JOIN pg_class root ON root.oid = pg_catalog.pg_partition_root(leaf.oid)
+        JOIN pg_namespace root_schema ON root_schema.oid = root.relnamespace
+       WHERE leaf.relispartition AND leaf.relkind = 'r' AND root.oid IN (
+         SELECT pg_catalog.pg_partition_root(partrelid) FROM pg_partitioned_table
+           JOIN pg_opclass c ON c.oid = ANY (partclass) JOIN pg_type t ON t.oid = opcintype
+          WHERE partstrat = 'h' AND typtype = 'p')
+      """;
+
+  static PartitionRoots queryRoots(Connection source) throws SQLException {
+    var roots = new HashMap<TableName, TableName>();
+    try (Statement statement = source.createStatement()) {
+      ResultSet row = statement.executeQuery(LIST_SQL);
+      while (row.next()) {
+        roots.put(
+            new TableName(row.getString(1), row.getString(2)),
+            new TableName(row.getString(3), row.getString(4)));
+      }
+    }
+    return new PartitionRoots(roots);
+  }
+
+  /** Returns the table through which the rows of {@code name} move. */
+  TableName getMovingName(TableName name) {
+    return rootsByPartition.getOrDefault(name, name);
+  }
+
+  List<Table> replacePartitions(Catalog catalog, List<Table> tables) {
+    return tables.stream()
+        .map(table -> getMovingName(table.name()))
+        .distinct()
+        .map(name -> catalog.findTable(name).orElseThrow())
+        .toList();
+  }
+}
