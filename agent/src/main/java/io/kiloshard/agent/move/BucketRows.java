@@ -22,6 +22,10 @@ public final class BucketRows {
   static final String UPDATING_FOREIGN_KEY_CONDITION =
       "(confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd'))";
 
+  /** A table and its partitions, in each of which a range of pages selects rows. */
+  private static final String PARTITIONS_SQL =
+      "CAST(? AS regclass) root, LATERAL (SELECT root UNION SELECT relid FROM pg_catalog.pg_partition_tree(root)) tree(relid)";
+
   private BucketRows() {}
 
   static List<Table> listTables(Catalog catalog, BucketSet buckets) {
@@ -44,7 +48,7 @@ public final class BucketRows {
     return Queries.queryValue(
         connection,
         Long.class,
-        "SELECT coalesce(pg_catalog.pg_relation_size(?::regclass), 0) / current_setting('block_size')::int",
+        "SELECT coalesce(max(pg_catalog.pg_relation_size(relid)), 0) / current_setting('block_size')::int FROM " + PARTITIONS_SQL,
         table.toSql());
   }
 
@@ -53,7 +57,7 @@ public final class BucketRows {
     return Queries.queryValue(
         connection,
         Long.class,
-        "SELECT coalesce(pg_catalog.pg_relation_filenode(?::regclass)::int8, 0)",
+        "SELECT coalesce(sum(pg_catalog.pg_relation_filenode(relid)::int8), 0)::int8 FROM " + PARTITIONS_SQL,
         table.toSql());
   }
 

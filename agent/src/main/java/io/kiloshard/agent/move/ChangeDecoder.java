@@ -53,6 +53,7 @@ final class ChangeDecoder {
   private final Map<TableName, ChangedRows> changedRows = new HashMap<>();
   private @Nullable Catalog catalog;
 
+  private PartitionRoots partitionRoots = PartitionRoots.NONE;
   private long referenceActionCount;
   private boolean hasRecopiedCascadingRow;
 
@@ -84,6 +85,10 @@ final class ChangeDecoder {
     return List.copyOf(movingTables.values());
   }
 
+  void setPartitionRoots(PartitionRoots roots) {
+    partitionRoots = roots;
+  }
+
   void addTables(List<MovingTable> tables) {
     tables.forEach(moving -> movingTables.put(moving.table().name(), moving));
   }
@@ -107,7 +112,7 @@ final class ChangeDecoder {
       if (type != 'I' && cascadingReferenceTables.contains(published.name())) {
         referenceActionCount++;
       }
-      MovingTable moving = movingTables.get(published.name());
+      MovingTable moving = movingTables.get(partitionRoots.getMovingName(published.name()));
       return moving == null
           ? List.of()
           : decodeChange(type, new Relation(moving, published), message);
@@ -201,7 +206,9 @@ final class ChangeDecoder {
         document == null
             ? getCatalog()
             : Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
-    if (next.version() <= getCatalog().version()) {
+    // TRUNCATE or DROP of a partition removes other rows of its top-level table on the target.
+    if (next.version() <= getCatalog().version()
+        || movingTables.values().stream().anyMatch(moving -> moving.table().hasTrait(Table.Trait.PARTITIONED))) {
       throw Export.createSchemaChangeError();
     }
     adoptCatalog(next);
@@ -220,6 +227,13 @@ final class ChangeDecoder {
   }
 
   private List<Change> decodeChange(byte type, Relation relation, ByteBuf message) {
+    if (relation.getTable().hasTrait(Table.Trait.PARTITIONED)
+        && relation.getTable().findPrimaryKey().isEmpty()
+        && !relation.published.hasFullIdentity()) {
+      throw SqlException.unsupported(
+          "table " + relation.published.name() + " changed during the move, and its primary key does not identify a row of " + relation.getTable().name(),
+          "Define the primary key on the partitioned table.");
+    }
     Rows rows = relation.published.readRows(message);
     // PostgreSQL 18 also sends computed columns, which the target computes itself.
     relation.getTable().columns().stream()

@@ -141,9 +141,11 @@ final class Export {
       // The stream has exactly the catalog changes that this snapshot lacks.
       Catalog catalog = ShardSchema.readCatalog(source);
       decoder.adoptCatalog(catalog);
+      PartitionRoots roots = PartitionRoots.queryRoots(source);
+      decoder.setPartitionRoots(roots);
       List<MovingTable> tables =
           MovingTable.describeTables(
-              source, catalog, BucketRows.listTables(catalog, attempt.buckets()));
+              source, catalog, roots.replacePartitions(catalog, BucketRows.listTables(catalog, attempt.buckets())));
       decoder.addTables(tables);
 
       phase = Phase.COPYING;

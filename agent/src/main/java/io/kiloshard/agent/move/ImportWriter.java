@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import io.kiloshard.core.catalog.SqlText;
@@ -110,7 +111,7 @@ final class ImportWriter implements AutoCloseable {
           Connection connection = statement.getConnection();
           connection.setNetworkTimeout(Runnable::run, SCAN_TIMEOUT_MILLIS);
           statement.execute(
-              formatSetSearchPath(moving)
+              LockRetry.SET_TIMEOUT_SQL + ";" + formatSetSearchPath(moving)
                   + "; SET LOCAL synchronous_commit = off; DELETE "
                   + selection
                   + ";"
@@ -178,7 +179,7 @@ final class ImportWriter implements AutoCloseable {
         null,
         CHANGE_BATCH_KIND,
         (statement, catalog) -> {
-          var statements = new ArrayList<String>();
+          var statements = new ArrayList<>(List.of(LockRetry.SET_TIMEOUT_SQL));
           changesByTable.forEach(
               (moving, tableChanges) -> {
                 if (!moving.isObsolete(catalog)) {
@@ -235,8 +236,9 @@ final class ImportWriter implements AutoCloseable {
   private void writeBatch(@Nullable MovingTable moving, Batch batch) throws SQLException {
     Catalog assumed = targetCatalog;
     while (moving == null || !moving.isObsolete(assumed)) {
+      Catalog catalog = assumed;
       try {
-        commitBatch(batch, assumed);
+        LockRetry.runTransaction(Duration.ofSeconds(TIMEOUT_SECONDS), () -> commitBatch(batch, catalog));
         return;
       } catch (SQLException e) {
         if (!isServerError(e)) {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import java.time.Duration;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
@@ -18,6 +19,9 @@ final class RowCleaner {
 
   /** Further moves of the same rebalance usually follow, and then share one scan. */
   private static final long DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After this long, the error is reported and the deletion starts again. */
+  private static final Duration MAX_LOCK_WAIT = Duration.ofMinutes(10);
 
   private final ShardRuntime runtime;
   private final OwnershipStore store;
@@ -98,7 +102,7 @@ final class RowCleaner {
     for (Table table : catalog.tables()) {
       try {
         if (table.hasTrait(Table.Trait.PARTITIONED) && hasUpdatingForeignKey(connection, table)) {
-          Queries.execute(
+          executeDelete(
               connection,
               "DELETE "
                   + BucketRows.formatSelection(table, buckets)
@@ -109,6 +113,11 @@ final class RowCleaner {
         BucketRows.ignoreDroppedTable(e);
       }
     }
+  }
+
+  private static void executeDelete(Connection connection, String sql) throws SQLException {
+    LockRetry.runTransaction(
+        MAX_LOCK_WAIT, () -> Queries.execute(connection, LockRetry.SET_TIMEOUT_SQL + ";" + sql));
   }
 
   /** Runs between two ranges of pages. */
@@ -147,13 +156,13 @@ final class RowCleaner {
     long pageCount = BucketRows.countPages(connection, table.name());
     for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
       long startNanos = System.nanoTime();
-      Queries.execute(
+      executeDelete(
           connection, deleteSql + BucketRows.formatPageRange(end - PAGES_PER_STATEMENT, end));
       throttle.sleepAfterDeletion(System.nanoTime() - startNanos);
     }
     long startPage =
         hasUpdatingForeignKey(connection, table) ? 0 : Math.max(0, pageCount - PAGES_PER_STATEMENT);
-    Queries.execute(connection, deleteSql + " AND ctid >= '(%d,0)'".formatted(startPage));
+    executeDelete(connection, deleteSql + " AND ctid >= '(%d,0)'".formatted(startPage));
     // A table rewrite may have moved rows to pages that were already scanned.
     if (BucketRows.queryFileNode(connection, table.name()) != fileNode) {
       deleteRows(connection, catalogCondition, table, buckets, throttle);
