@@ -8,8 +8,11 @@
 client's timeouts and cancellation.
 
 **Fix.** The rename repeats the statement if a shard has joined, which builds only there. Any other failure drops the builds in the background, without a
-timeout. The log gets the definition as printed at the rename.
+timeout. The log gets the definition as printed at the rename. A dead proxy, or one that cannot reach a shard, drops nothing. So the proxy renews its builds,
+`IndexBuildSweeper` drops the others, and the rename first checks that every shard's build is valid.
 
-**Test.** `InterruptedMembershipTest.concurrentIndexBuildIncludesAShardThatJoinsMeanwhile` and `JoinReplayTest.timedOutIndexBuildLeavesNoIndex`.
+**Test.** `InterruptedMembershipTest.concurrentIndexBuildIncludesAShardThatJoinsMeanwhile` and `JoinReplayTest.timedOutIndexBuildLeavesNoIndex`;
+`OneShardDdlTest.dropsTheIndexBuildOfADeadProxy`.
 
-**Attempts and costs.** The index exists until the transactions that blocked its build have ended.
+**Attempts and costs.** The index exists until the transactions that blocked its build have ended. A lock as the sign of a live proxy would need an open transaction,
+which blocks moves.
