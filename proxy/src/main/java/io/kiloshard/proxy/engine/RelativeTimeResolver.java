@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import com.google.common.primitives.Ints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
@@ -8,7 +9,6 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.StartTimes;
@@ -135,8 +135,10 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
         ShardCall.ofCatalogRead(
             "SELECT CASE WHEN kiloshard.contains_type($1, '^(date|time)') THEN $1::text ELSE '' END",
             type);
-    return getGateway()
-        .execute(Buckets.HOME_BUCKET, call)
+    Integer typeOid = Ints.tryParse(type);
+    return (typeOid == null || TypeOids.isUserDefined(typeOid)
+            ? getGateway().executeOnShard(getGateway().getHomeShardId(), call)
+            : getGateway().executeOnAnyShard(call))
         .thenApply(result -> readRow(result).getFirst());
   }
 

@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.engine;
 
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.Arrays;
@@ -27,22 +27,33 @@ public final class UserTypeNames {
     if (Arrays.stream(typeOids).noneMatch(TypeOids::isUserDefined)) {
       return completedFuture(Map.of());
     }
+    return queryAllNames(context, typeOids)
+        .thenApply(
+            names ->
+                IntStream.range(0, typeOids.length)
+                    .filter(index -> TypeOids.isUserDefined(typeOids[index]))
+                    .boxed()
+                    .collect(Collectors.toMap(index -> index, names::get)));
+  }
+
+  /** Returns the name of each of {@code typeOids}. Built-in types do not need the home shard. */
+  public static CompletableFuture<List<String>> queryAllNames(QueryContext context, int[] typeOids) {
+    if (typeOids.length == 0) {
+      return completedFuture(List.of());
+    }
     String oids =
         Arrays.stream(typeOids).mapToObj(Integer::toUnsignedString).collect(joining(",", "{", "}"));
+    ShardCall call = ShardCall.ofCatalogRead(QUERY, oids);
     // Only its own DDL makes the transaction necessary, which REPEATABLE READ confines to one
     // shard.
     ShardGateway gateway = context.getGateway();
     ShardGateway detached = gateway.withoutTransaction();
-    return (gateway.getCatalog().version() == detached.getCatalog().version() ? detached : gateway)
-        .execute(Buckets.HOME_BUCKET, ShardCall.ofCatalogRead(QUERY, oids))
+    ShardGateway reader =
+        gateway.getCatalog().version() == detached.getCatalog().version() ? detached : gateway;
+    return (Arrays.stream(typeOids).anyMatch(TypeOids::isUserDefined)
+            ? reader.executeOnShard(gateway.getHomeShardId(), call)
+            : reader.executeOnAnyShard(call))
         .thenApply(
-            result -> {
-              String[] names =
-                  Json.decode(result.rows().decodeRows().getFirst()[0], String[].class);
-              return IntStream.range(0, typeOids.length)
-                  .filter(index -> TypeOids.isUserDefined(typeOids[index]))
-                  .boxed()
-                  .collect(Collectors.toMap(index -> index, index -> names[index]));
-            });
+            result -> List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class)));
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -33,9 +32,6 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, Sess
   /** Returns {@code query} itself if all its columns have built-in types. */
   static PreparedQuery wrapIfNeeded(PreparedQuery query, Session session) {
     List<Description.Field> fields = requireNonNullElse(query.getDescription().fields(), List.of());
-    if (fields.stream().anyMatch(field -> TypeOids.isUserDefined(field.typeOid()))) {
-      session.getUserTypes().recordHomeShard(session.getGateway());
-    }
     return fields.stream().anyMatch(field -> BinaryOidRewriter.mayContainUserOid(field.typeOid()))
         ? new BinaryOidQuery(query, fields, session)
         : query;
@@ -52,15 +48,8 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, Sess
     if (Arrays.stream(columnTypes).noneMatch(BinaryOidRewriter::mayContainUserOid)) {
       return source.execute(context, parameters);
     }
-    if (Arrays.stream(columnTypes).anyMatch(TypeOids::isUserDefined)
-        && !session.getUserTypes().recordHomeShard(context.getGateway())) {
-      // Drivers cache their decoders by OID for the life of a connection.
-      var error =
-          new SqlException(
-              SqlState.ADMIN_SHUTDOWN,
-              "terminating connection because a move of bucket 0 has changed the OIDs of its types");
-      session.getClient().terminate(error);
-      throw error;
+    if (Arrays.stream(columnTypes).anyMatch(TypeOids::isUserDefined)) {
+      session.getKnownOids().checkDescriptions();
     }
     if (context.getFetchSize() != 0
         && Arrays.stream(columnTypes).anyMatch(BinaryOidRewriter::isAnonymousRecord)) {

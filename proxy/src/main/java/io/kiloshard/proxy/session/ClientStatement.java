@@ -1,6 +1,8 @@
 package io.kiloshard.proxy.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.BooleanSupplier;
+import io.kiloshard.proxy.engine.UserTypeNames;
+import io.kiloshard.proxy.engine.merge.Results;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -43,6 +45,8 @@ public final class ClientStatement {
   private @Nullable List<String> parameterTypeNames;
   private @Nullable Catalog plannedCatalog;
   private List<String> plannedSearchPath = List.of();
+  private boolean looksUpOids;
+  private boolean hasUserDefinedType;
 
   /** The description that the client relies on, or null while a new plan may still change it. */
   private @Nullable Description fixedDescription;
@@ -92,22 +96,13 @@ public final class ClientStatement {
     if (parameterTypeNames != null) {
       return completedFuture(parameterTypeNames);
     }
-    return queryTypeNames(session, getParameterTypes())
+    checkParameterOids(session);
+    return UserTypeNames.queryAllNames(session, getParameterTypes())
         .thenApply(
             names -> {
               parameterTypeNames = names;
               return names;
             });
-  }
-
-  private static CompletableFuture<List<String>> queryTypeNames(Session session, int[] typeOids) {
-    List<String> expressions =
-        Arrays.stream(typeOids)
-            .mapToObj(oid -> "pg_catalog.format_type(" + Integer.toUnsignedString(oid) + ", -1)")
-            .toList();
-    return ExpressionList.prepare(session, expressions, new int[0])
-        .thenCompose(list -> list.evaluate(Parameters.EMPTY))
-        .thenApply(names -> Arrays.stream(names).map(name -> new String(name, UTF_8)).toList());
   }
 
   void checkParameters(Parameters parameters) {
@@ -132,6 +127,22 @@ public final class ClientStatement {
     }
   }
 
+  /** Closes the connection if it knows the OIDs of a shard that has left the cluster. */
+  private void recordOids(Session session) {
+    if (looksUpOids) {
+      session.getKnownOids().recordLookup();
+    }
+    if (hasUserDefinedType) {
+      session.getKnownOids().recordDescription();
+    }
+  }
+
+  private void checkParameterOids(Session session) {
+    if (hasUserDefinedType && Arrays.stream(getParameterTypes()).anyMatch(TypeOids::isUserDefined)) {
+      session.getKnownOids().checkDescriptions();
+    }
+  }
+
   CompletableFuture<Result> execute(Session session, Parameters parameters) {
     if (text.isDdl() && session.getTransaction().isReadOnly() && !text.isLock()) {
       throw new SqlException(
@@ -149,7 +160,7 @@ public final class ClientStatement {
   /** See {@link Operator#routeStatement}. */
   CompletableFuture<Optional<RoutedStatement>> routeStatement(
       Session session, Parameters parameters) {
-    return plan != null && isPlanCurrent(session)
+    return plan != null && isPlanCurrent(session) && !looksUpOids && session.getKnownOids().isUnaffected()
         ? plan.routeStatement(session, parameters)
         : Operator.NOT_ROUTED;
   }
@@ -157,7 +168,22 @@ public final class ClientStatement {
   /** As in PostgreSQL, a query fixes its transaction's snapshot even if it reads no table. */
   private CompletableFuture<Result> executePlan(
       PreparedQuery current, Session session, Parameters parameters) {
+    recordOids(session);
+    BooleanSupplier readsOnlyDefinitions =
+        () -> !text.runsInProxy() && text.isQuery() && KnownOids.readsOnlyDefinitions(analyzeText(session));
+    session.getGateway().setDefinitionReadTest(readsOnlyDefinitions);
     CompletableFuture<Result> result = current.execute(session, parameters);
+    if (looksUpOids && !isLateBound() && KnownOids.returnsOids(current.getDescription())) {
+      // The execution can follow a redirect to another home shard.
+      result =
+          result.thenCompose(
+              rows ->
+                  Results.cleanUpOnFailure(
+                      completedFuture(readsOnlyDefinitions)
+                          .thenAccept(session.getKnownOids()::checkReturnedOids)
+                          .thenApply(_ -> rows),
+                      () -> Results.closeAll(List.of(rows))));
+    }
     return session.getGateway().hasSingleSnapshot()
             && session.isInTransactionBlock()
             && text.command() == null
@@ -187,10 +213,20 @@ public final class ClientStatement {
     Catalog catalog = session.getGateway().getPlanningCatalog();
     // Bound values are encoded for the first plan's parameter types.
     int[] parameterTypes = plan == null ? declaredTypes : plan.getDescription().parameterTypes();
+    checkParameterOids(session);
+    // Planning resolves the declared OIDs, and would report an outdated one as an unknown type.
+    boolean declaresOids = Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined);
+    if (declaresOids) {
+      session.getKnownOids().recordLookup();
+    }
     return createPlan(session, parameterTypes)
         .thenApply(
             newPlan -> {
-              checkResultType(newPlan.getDescription());
+              Description description = newPlan.getDescription();
+              checkResultType(description);
+              looksUpOids = declaresOids || text.mayLookUpTypes() || KnownOids.returnsOids(description);
+              hasUserDefinedType = description.hasUserDefinedType();
+              recordOids(session);
               plan = newPlan;
               plannedCatalog = catalog;
               plannedSearchPath = session.getSearchPath();
@@ -275,7 +311,7 @@ public final class ClientStatement {
     if (lostIndexes.isEmpty()) {
       return completedFuture(query);
     }
-    return queryTypeNames(session, declaredTypes)
+    return UserTypeNames.queryAllNames(session, declaredTypes)
         .thenCompose(
             names -> {
               castTypeNames = lostIndexes.stream().collect(toMap(index -> index, names::get));

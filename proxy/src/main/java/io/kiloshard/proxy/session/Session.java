@@ -52,6 +52,7 @@ public final class Session implements QueryContext {
   private final PortalRegistry portals = new PortalRegistry();
   private final SearchPath searchPath = new SearchPath();
   private final UserTypes userTypes = new UserTypes();
+  private final KnownOids knownOids;
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
   private final ResultMemory.Account memoryAccount;
@@ -74,6 +75,7 @@ public final class Session implements QueryContext {
     this.settings = settings;
     transaction =
         new TransactionBlock(gateway, settings, portals, client, this::applyCommitSettings);
+    knownOids = new KnownOids(gateway, client);
     advisoryLocks = new AdvisoryLocks(services.shardClient(), client);
     memoryAccount = services.resultMemory().createAccount();
     gateway.setClock(this::getStartTimes);
@@ -380,12 +382,13 @@ public final class Session implements QueryContext {
     portals.recordSettings(getSettingValues());
     // The first retry may follow a change that preceded the statement.
     return gateway.runStatement(
-        retryIndex < 2
-            ? attempt
-            : () -> {
-              gateway.allowNewerCatalogs();
-              return attempt.get();
-            });
+        () -> {
+          if (retryIndex >= 2) {
+            gateway.allowNewerCatalogs();
+          }
+          knownOids.selectShard();
+          return attempt.get();
+        });
   }
 
   SessionServices getServices() {
@@ -406,6 +409,10 @@ public final class Session implements QueryContext {
 
   UserTypes getUserTypes() {
     return userTypes;
+  }
+
+  KnownOids getKnownOids() {
+    return knownOids;
   }
 
   AdvisoryLocks getAdvisoryLocks() {

@@ -25,6 +25,7 @@ public record StatementText(
     @Nullable Command command,
     List<SessionCall> sessionCalls,
     boolean mayReadProxySetting,
+    boolean mayLookUpTypes,
     boolean isDdl,
     boolean isCopy,
     boolean isCopyOfQuery) {
@@ -77,12 +78,13 @@ public record StatementText(
   private static StatementText classifyStatement(String sql, List<Token> tokens) {
     Command command = CommandParser.parseSessionCommand(sql, tokens);
     return command != null
-        ? new StatementText(sql, command, List.of(), false, false, false, false)
+        ? new StatementText(sql, command, List.of(), false, false, false, false, false)
         : new StatementText(
             sql,
             null,
             SessionCallParser.parseSessionCalls(sql, tokens),
             SettingCalls.mayReadProxySetting(tokens),
+            KnownOids.mayLookUpTypes(tokens),
             DdlEngine.isDdl(tokens),
             !tokens.isEmpty() && tokens.getFirst().is("copy"),
             tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("));

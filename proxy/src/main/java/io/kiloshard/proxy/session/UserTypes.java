@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toMap;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.merge.Results;
@@ -69,18 +68,7 @@ final class UserTypes {
 
   private final Map<Integer, Layout> layouts = new HashMap<>();
   private @Nullable Catalog loadedCatalog;
-  private OptionalInt firstHomeShardId = OptionalInt.empty();
-
-  /**
-   * Records that the client may learn OIDs from the present home shard. Returns false if it may
-   * have learned some from another.
-   */
-  boolean recordHomeShard(ShardGateway gateway) {
-    if (firstHomeShardId.isEmpty()) {
-      firstHomeShardId = OptionalInt.of(gateway.getHomeShardId());
-    }
-    return firstHomeShardId.getAsInt() == gateway.getHomeShardId();
-  }
+  private int loadedShardId;
 
   Layout getLayout(int typeOid) {
     return layouts.getOrDefault(typeOid, SCALAR);
@@ -90,7 +78,8 @@ final class UserTypes {
   // Catalogs that two transactions staged may be equal although their types differ.
   @SuppressWarnings("ReferenceEquality")
   CompletableFuture<Void> loadLayouts(ShardGateway gateway, IntStream typeOids) {
-    if (loadedCatalog != gateway.getPlanningCatalog()) {
+    if (loadedCatalog != gateway.getPlanningCatalog() || loadedShardId != gateway.getHomeShardId()) {
+      loadedShardId = gateway.getHomeShardId();
       loadedCatalog = gateway.getPlanningCatalog();
       layouts.clear();
     }
@@ -104,7 +93,7 @@ final class UserTypes {
             .mapToObj(Integer::toUnsignedString)
             .collect(joining(",", "{", "}"));
     return readRows(
-            selectGateway(gateway).execute(Buckets.HOME_BUCKET, createCall(LIST_LAYOUTS, array)))
+            selectGateway(gateway).executeOnShard(gateway.getHomeShardId(), createCall(LIST_LAYOUTS, array)))
         .thenCompose(
             rows -> {
               Map<Integer, Layout> loaded =
@@ -144,7 +133,7 @@ final class UserTypes {
                 return completedFuture(OptionalInt.empty());
               }
               ShardCall findOid = createCall(FIND_OID, names.getFirst().toArray(String[]::new));
-              return readRows(selectGateway(gateway).execute(Buckets.HOME_BUCKET, findOid))
+              return readRows(selectGateway(gateway).executeOnShard(gateway.getHomeShardId(), findOid))
                   .thenApply(
                       rows ->
                           rows.stream()

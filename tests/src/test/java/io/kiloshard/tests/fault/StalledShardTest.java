@@ -1,5 +1,7 @@
 package io.kiloshard.tests.fault;
 
+import io.kiloshard.core.routing.Buckets;
+import java.sql.Types;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +52,7 @@ class StalledShardTest {
           cluster.pauseNode(nodeName);
           waitForIncrease("writes that need " + nodeName + " are refused", refusedCount);
           waitForIncrease("writes that do not need " + nodeName + " succeed", acknowledgedCount);
+          queryOtherShard(connection);
           cluster.resumeNode(nodeName);
           waitUntil("both shards serve", () -> sumCounters(connection) > 0);
         }
@@ -96,6 +99,23 @@ class StalledShardTest {
       for (Future<Void> client : clients) {
         client.get();
       }
+    }
+  }
+
+  private static void queryOtherShard(Connection connection) throws SQLException {
+    int key = 0;
+    while (Buckets.hashInteger(key) % 2 == 0) {
+      key++;
+    }
+    Sql.executeSql(
+        connection,
+        "PREPARE get_value(bigint) AS SELECT value FROM counters WHERE id = $1",
+        "EXECUTE get_value(" + key + ")",
+        "DEALLOCATE get_value");
+    try (var statement =
+        connection.prepareStatement("SELECT FROM counters WHERE id = " + key + " AND current_date = ?")) {
+      statement.setObject(1, "today", Types.OTHER);
+      assertThat(statement.executeQuery().next()).isTrue();
     }
   }
 

@@ -1,6 +1,5 @@
 package io.kiloshard.tests.move;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.postgresql.util.PGobject;
@@ -187,7 +186,6 @@ class InterruptedMembershipTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-stale-type-oids-after-home-move.md")
   void removalOfTheHomeShardClosesOnlyTheConnectionsThatCouldMisreadAnOid() throws Exception {
     Sql.executeSql(connection, "CREATE TYPE mood AS ENUM ('good')");
     cluster.runCommand("shard", "add", "--no-rebalance");

@@ -1,7 +1,5 @@
 package io.kiloshard.tests.move;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.jdbc.PgResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -459,12 +457,12 @@ class UserExpressionMoveTest {
           var statement = later.prepareStatement(query)) {
         assertThat(statement.getMetaData().getColumnTypeName(1)).contains("mood");
       }
-      assertThatThrownBy(earlierStatement::execute).hasMessageContaining("has changed the OIDs");
+      earlierStatement.execute();
+      assertThat(earlierStatement.getMetaData().getColumnTypeName(1)).contains("mood");
     }
   }
 
   @Test
-  @ExpectedToFail("journal/bug-stale-type-oids-after-home-move.md")
   void openConnectionKeepsItsTypeOids() throws Exception {
     createTypeWithDifferentOids();
     Sql.executeSql(connection, "CREATE TABLE people (id serial, mood mood)", "INSERT INTO people (mood) VALUES ('good')");
