@@ -47,7 +47,15 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ScatterGateway asOneRead() {
-    return new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
+    return ReadValidator.UNVALIDATED_KEY.equals(getReadKey())
+        ? this
+        : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
+  }
+
+  @Override
+  public ShardGateway withoutValidation() {
+    return new ScopedGateway(
+        getSession(), getTransaction(), getSettings(), ReadValidator.UNVALIDATED_KEY);
   }
 
   @Override
@@ -306,6 +314,31 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public void forgetReads() {
     getSession().getStatement().reads.forgetRounds();
+  }
+
+  @Override
+  public boolean maySkipKeyLocks() {
+    return getSession().getStatement().reads.maySkipKeyLocks();
+  }
+
+  @Override
+  public void requireKeyLocks() {
+    getSession().getStatement().reads.requireKeyLocks();
+  }
+
+  @Override
+  public int getDeadlockCount() {
+    return getSession().getStatement().deadlockCount;
+  }
+
+  @Override
+  public void separateSteps() {
+    getSession().getStatement().reads.separateSteps();
+  }
+
+  @Override
+  public void finishStep() {
+    getSession().getStatement().reads.finishStep();
   }
 
   @Override

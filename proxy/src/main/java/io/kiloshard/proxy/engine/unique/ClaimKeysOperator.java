@@ -45,14 +45,14 @@ final class ClaimKeysOperator implements Operator {
         ? insertRows(
             context,
             parameters,
-            context.getGateway().canSpeculate(),
+            context.getGateway().maySkipKeyLocks(),
             (loaded, transaction) -> loaded.predictor().predictClaims(transaction, parameters))
         : runWrite(context, (_, execution) -> execution.executeWrite(write, parameters));
   }
 
   /**
    * As {@link #execute} for an INSERT of one row, with one known claim for each key. If {@code
-   * canSpeculate}, the statement has had no effect and may be repeated.
+   * canSpeculate}, the statement may be repeated.
    */
   CompletableFuture<Result> insertRow(
       QueryContext context, Parameters parameters, boolean canSpeculate, List<Claim> claims) {

@@ -33,7 +33,8 @@ final class ExistingKeys {
   private final Map<ClaimStore, Map<UUID, Claim>> heldKeys = new HashMap<>();
 
   ExistingKeys(ShardGateway gateway) {
-    this.gateway = gateway;
+    // The check after the INSERT must see the newest rows, and makes up for any other commit.
+    this.gateway = gateway.withoutValidation();
   }
 
   /** Returns, by row index, the shard key of an existing row with which that row conflicts. */
@@ -86,7 +87,7 @@ final class ExistingKeys {
                     UNRELATED_ERROR_CLASSES.contains(
                             SqlException.from(failure).getSqlState().substring(0, 2))
                         ? failure
-                        : new ReadConflictException()))
+                        : rejectAttempt()))
         .thenCompose(
             _ ->
                 Futures.runSequentially(
@@ -103,8 +104,13 @@ final class ExistingKeys {
               if (held.size() < expected.size()
                   || expected.keySet().stream()
                       .anyMatch(digest -> write.findWrittenKey(arbiter, digest).isPresent())) {
-                throw new ReadConflictException();
+                throw rejectAttempt();
               }
             });
+  }
+
+  private ReadConflictException rejectAttempt() {
+    gateway.requireKeyLocks();
+    return new ReadConflictException();
   }
 }
