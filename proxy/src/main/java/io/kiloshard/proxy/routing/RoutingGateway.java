@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -99,7 +100,11 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public int getHomeShardId() {
-    return getRouting().getOwner(Buckets.HOME_BUCKET);
+    return getSession().getOidShardId().orElse(findOwner(Buckets.HOME_BUCKET));
+  }
+
+  private boolean usesFormerHomeShard() {
+    return getHomeShardId() != findOwner(Buckets.HOME_BUCKET);
   }
 
   @Override
@@ -124,7 +129,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public CompletableFuture<Description> describeStatement(ShardStatement statement) {
-    if (hasWritten() || statement.needsStartTimes(getCatalog())) {
+    if (hasWritten() || usesFormerHomeShard() || statement.needsStartTimes(getCatalog())) {
       return sendDescribe(statement);
     }
     var key = new DescribeCoalescer.Key(statement, getSettings(), getCatalog().version());
@@ -138,7 +143,7 @@ abstract class RoutingGateway implements ShardGateway {
           int homeShardId = getHomeShardId();
           if (getClient().getOutageNanos(homeShardId) < 0) {
             // A transaction's own DDL and locks can affect a description.
-            return hasWritten()
+            return hasWritten() || usesFormerHomeShard()
                 ? dispatcher.tryDescribe(homeShardId, statement)
                 : getClient()
                     .balanceDescribe(
@@ -164,6 +169,18 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public CompletableFuture<Result> execute(int bucket, ShardCall call) {
+    if (bucket == Buckets.HOME_BUCKET
+        && call.statement().effects().hasFlag(Effects.Flag.PLANNED)
+        && call.statement().effects().hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)) {
+      // The test follows each redirect, which can reveal a move of the home bucket.
+      Dispatcher dispatcher = createDispatcher();
+      return repeatUntilExecuted(
+              () ->
+                  usesFormerHomeShard() && getSession().readsOnlyDefinitions()
+                      ? dispatcher.tryExecute(getHomeShardId(), BucketSet.EMPTY, call)
+                      : dispatcher.tryExecute(findOwner(bucket), BucketSet.of(bucket), call))
+          .whenComplete((_, _) -> dispatcher.finishRound());
+    }
     return executeOn(() -> getRouting().getOwner(bucket), BucketSet.of(bucket), call);
   }
 

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.routing;
 
+import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -49,6 +52,8 @@ public final class SessionGateway extends RoutingGateway {
   private long irreversibleEffectCount;
   private boolean hasCommittedWrites;
   private boolean isTransactionReserved;
+  private OptionalInt oidShardId = OptionalInt.empty();
+  private BooleanSupplier definitionReadTest = () -> false;
   private ReplyListener replyListener = (_, _) -> {};
 
   /** Null in a gateway without a client, whose statements use each shard's own time. */
@@ -80,6 +85,24 @@ public final class SessionGateway extends RoutingGateway {
 
   public void setClock(Supplier<StartTimes> clock) {
     this.clock = clock;
+  }
+
+  /** Makes {@link #getHomeShardId} return the present owner of the home bucket from now on. */
+  public void pinOidShard() {
+    oidShardId = OptionalInt.of(findOwner(Buckets.HOME_BUCKET));
+  }
+
+  OptionalInt getOidShardId() {
+    return oidShardId;
+  }
+
+  /** Sets the test of whether the client's statement reads only what every member has. */
+  public void setDefinitionReadTest(BooleanSupplier test) {
+    definitionReadTest = test;
+  }
+
+  boolean readsOnlyDefinitions() {
+    return definitionReadTest.getAsBoolean();
   }
 
   public void setReplyListener(ReplyListener listener) {

@@ -41,7 +41,7 @@ public interface ShardGateway extends ScatterGateway {
    */
   List<Catalog> listEarlierCatalogs();
 
-  /** Returns the owner of the home bucket, whose OIDs clients see. */
+  /** Returns the shard whose OIDs the client sees: the home shard, or a former one. */
   int getHomeShardId();
 
   /** Lets a statement that commits several schema changes continue under the newest one. */
