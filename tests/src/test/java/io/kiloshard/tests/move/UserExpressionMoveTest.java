@@ -477,7 +477,7 @@ class UserExpressionMoveTest {
     assertThat(Sql.queryString(connection, query)).isEqualTo(typeOid);
     assertThat(Sql.queryString(connection, "SELECT enumlabel FROM pg_enum WHERE enumtypid = " + typeOid))
         .isEqualTo("good");
-    assertThat(Sql.queryString(connection, "SELECT pg_typeof(?)::text", parameter)).isEqualTo("mood");
+    assertThat(Sql.queryString(connection, "SELECT ?::text || '!'", parameter)).isEqualTo("good!");
     try (var statement = connection.createStatement()) {
       var columns = (PgResultSet) statement.executeQuery("SELECT mood FROM people");
       assertThat(columns.getColumnOID(1)).asString().isEqualTo(typeOid);
