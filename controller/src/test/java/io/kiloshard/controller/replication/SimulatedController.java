@@ -42,6 +42,10 @@ final class SimulatedController implements ReplicaSet {
     runExclusively(() -> replicator.startSwitchover(simulation.stored.value().term(), null));
   }
 
+  void forcePrimary(long term, String target) {
+    runExclusively(() -> replicator.forcePrimary(term, target));
+  }
+
   void removeStandby(String name) {
     runExclusively(() -> replicator.removeStandby(name));
   }
@@ -80,6 +84,11 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
+  public long readMetadataGeneration() {
+    return simulation.metadataGeneration;
+  }
+
+  @Override
   public boolean removeNode(String node, ReplicationState state, int expectedVersion) {
     return writeState(state, expectedVersion, Set.of(node));
   }
@@ -99,6 +108,12 @@ final class SimulatedController implements ReplicaSet {
   @Override
   public void publishPrimary(String node, long term) {
     // Clients try every node, as with arbitrarily stale routing.
+    simulation.publishedTerm = Math.max(simulation.publishedTerm, term);
+  }
+
+  @Override
+  public long getPublishedTerm() {
+    return simulation.publishedTerm;
   }
 
   @Override
@@ -138,7 +153,10 @@ final class SimulatedController implements ReplicaSet {
   public boolean enableLease(String name) {
     SimulatedNode node = simulation.nodes.get(name);
     node.leaseEnabled = node.served;
-    return node.served;
+    // Only a record with unknown roles lets a controller ask a deposed primary.
+    return node.served
+        && (!simulation.stored.value().hasUnknownRoles()
+            || simulation.nowMillis < node.leaseExpiryMillis);
   }
 
   @Override
