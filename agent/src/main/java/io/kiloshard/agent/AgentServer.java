@@ -1,8 +1,8 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.move.IndexBuildSweeper;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.index.IndexFeed;
+import io.kiloshard.agent.move.IndexBuildSweeper;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.pacing.CapacityProbe;
 import io.kiloshard.agent.recovery.OldTransactionReporter;

@@ -1,11 +1,11 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.schema.FilterCosts;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.EpochFence;
+import io.kiloshard.agent.schema.FilterCosts;
 import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.agent.schema.ShardRoles;

@@ -48,7 +48,8 @@ public final class BucketRows {
     return Queries.queryValue(
         connection,
         Long.class,
-        "SELECT coalesce(max(pg_catalog.pg_relation_size(relid)), 0) / current_setting('block_size')::int FROM " + PARTITIONS_SQL,
+        "SELECT coalesce(max(pg_catalog.pg_relation_size(relid)), 0) / current_setting('block_size')::int FROM "
+            + PARTITIONS_SQL,
         table.toSql());
   }
 
@@ -57,7 +58,8 @@ public final class BucketRows {
     return Queries.queryValue(
         connection,
         Long.class,
-        "SELECT coalesce(sum(pg_catalog.pg_relation_filenode(relid)::int8), 0)::int8 FROM " + PARTITIONS_SQL,
+        "SELECT coalesce(sum(pg_catalog.pg_relation_filenode(relid)::int8), 0)::int8 FROM "
+            + PARTITIONS_SQL,
         table.toSql());
   }
 

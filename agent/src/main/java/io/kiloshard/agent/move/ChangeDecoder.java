@@ -208,7 +208,8 @@ final class ChangeDecoder {
             : Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
     // TRUNCATE or DROP of a partition removes other rows of its top-level table on the target.
     if (next.version() <= getCatalog().version()
-        || movingTables.values().stream().anyMatch(moving -> moving.table().hasTrait(Table.Trait.PARTITIONED))) {
+        || movingTables.values().stream()
+            .anyMatch(moving -> moving.table().hasTrait(Table.Trait.PARTITIONED))) {
       throw Export.createSchemaChangeError();
     }
     adoptCatalog(next);
@@ -231,7 +232,10 @@ final class ChangeDecoder {
         && relation.getTable().findPrimaryKey().isEmpty()
         && !relation.published.hasFullIdentity()) {
       throw SqlException.unsupported(
-          "table " + relation.published.name() + " changed during the move, and its primary key does not identify a row of " + relation.getTable().name(),
+          "table "
+              + relation.published.name()
+              + " changed during the move, and its primary key does not identify a row of "
+              + relation.getTable().name(),
           "Define the primary key on the partitioned table.");
     }
     Rows rows = relation.published.readRows(message);

@@ -1,10 +1,10 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.catalog.GlobalIndex;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.agent.move.TableChecksums.Difference;
 import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.MoveAttempt;

@@ -145,7 +145,9 @@ final class Export {
       decoder.setPartitionRoots(roots);
       List<MovingTable> tables =
           MovingTable.describeTables(
-              source, catalog, roots.replacePartitions(catalog, BucketRows.listTables(catalog, attempt.buckets())));
+              source,
+              catalog,
+              roots.replacePartitions(catalog, BucketRows.listTables(catalog, attempt.buckets())));
       decoder.addTables(tables);
 
       phase = Phase.COPYING;

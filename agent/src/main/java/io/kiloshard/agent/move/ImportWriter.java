@@ -1,19 +1,19 @@
 package io.kiloshard.agent.move;
 
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.shard.InternalCall;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -111,7 +111,9 @@ final class ImportWriter implements AutoCloseable {
           Connection connection = statement.getConnection();
           connection.setNetworkTimeout(Runnable::run, SCAN_TIMEOUT_MILLIS);
           statement.execute(
-              LockRetry.SET_TIMEOUT_SQL + ";" + formatSetSearchPath(moving)
+              LockRetry.SET_TIMEOUT_SQL
+                  + ";"
+                  + formatSetSearchPath(moving)
                   + "; SET LOCAL synchronous_commit = off; DELETE "
                   + selection
                   + ";"
@@ -238,7 +240,8 @@ final class ImportWriter implements AutoCloseable {
     while (moving == null || !moving.isObsolete(assumed)) {
       Catalog catalog = assumed;
       try {
-        LockRetry.runTransaction(Duration.ofSeconds(TIMEOUT_SECONDS), () -> commitBatch(batch, catalog));
+        LockRetry.runTransaction(
+            Duration.ofSeconds(TIMEOUT_SECONDS), () -> commitBatch(batch, catalog));
         return;
       } catch (SQLException e) {
         if (!isServerError(e)) {

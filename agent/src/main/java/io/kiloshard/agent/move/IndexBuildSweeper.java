@@ -1,7 +1,7 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import java.sql.Connection;
@@ -10,9 +10,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Drops the hidden index of a CREATE INDEX CONCURRENTLY that its proxy no longer renews, because the
- * proxy has died or could not reach the shard. A finished index that is not unique stays longer, so
- * that a repeated statement skips the shard.
+ * Drops the hidden index of a CREATE INDEX CONCURRENTLY that its proxy no longer renews, because
+ * the proxy has died or could not reach the shard. A finished index that is not unique stays
+ * longer, so that a repeated statement skips the shard.
  */
 public final class IndexBuildSweeper {
   private static final Duration INTERVAL = Duration.ofSeconds(5);

@@ -1,9 +1,9 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import io.kiloshard.core.error.SqlState;
 
 /**
  * Repeats a move's transaction instead of letting it wait while it holds row locks. A reference
@@ -11,7 +11,8 @@ import io.kiloshard.core.error.SqlState;
  */
 final class LockRetry {
   /** Must start the transaction. */
-  static final String SET_TIMEOUT_SQL = "SELECT pg_catalog.set_config('lock_timeout', '200ms', true)";
+  static final String SET_TIMEOUT_SQL =
+      "SELECT pg_catalog.set_config('lock_timeout', '200ms', true)";
 
   /** Lets the waiters take the released locks. */
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);

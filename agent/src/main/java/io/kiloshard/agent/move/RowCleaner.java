@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import java.time.Duration;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
@@ -10,6 +9,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.routing.BucketSet;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

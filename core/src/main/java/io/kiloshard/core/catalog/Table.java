@@ -365,6 +365,7 @@ public record Table(
   /** As above, where a column alias list gives the shard key the name {@code keyAlias}. */
   public String formatBucketFilter(String qualifier, String keyAlias, int parameterNumber) {
     return "(ARRAY[true])[pg_catalog.get_bit($%d::pg_catalog.bytea, %s)] IS NOT NULL"
-        .formatted(parameterNumber, formatMaskedHash(qualifier, keyAlias, getShardKeyColumn().typeOid()));
+        .formatted(
+            parameterNumber, formatMaskedHash(qualifier, keyAlias, getShardKeyColumn().typeOid()));
   }
 }

@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.shard.Effects;
-import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -133,7 +133,9 @@ final class IndexBuilder {
     }
     ShardCall call =
         ShardCall.ofText(
-                Access.MAINTENANCE, InternalCall.createSql("renew_index_build($1)"), buildName.toSql())
+                Access.MAINTENANCE,
+                InternalCall.createSql("renew_index_build($1)"),
+                buildName.toSql())
             .withWriteScope(WriteScope.EMPTY)
             .withEffects(Effects.READS_SETTINGS);
     return gateway
@@ -148,8 +150,7 @@ final class IndexBuilder {
   }
 
   /** Logs the definition as it is now, because an object that it names can have been renamed. */
-  private CompletableFuture<Result> publishIndex(
-      TableName buildName, String name) {
+  private CompletableFuture<Result> publishIndex(TableName buildName, String name) {
     String quotedName = SqlText.quoteIdentifier(name);
     var rename =
         new DdlStatement.SchemaChange(
@@ -163,7 +164,10 @@ final class IndexBuilder {
                 .thenCompose(
                     _ ->
                         access.queryValue(
-                            catalog.shardIds().getFirst(), DEFINITION_SQL, buildName.toSql(), quotedName))
+                            catalog.shardIds().getFirst(),
+                            DEFINITION_SQL,
+                            buildName.toSql(),
+                            quotedName))
                 .thenCompose(
                     definition ->
                         new SchemaChanger(access, context, catalog)
@@ -171,7 +175,8 @@ final class IndexBuilder {
   }
 
   /**
-   * Repeats the statement if a shard has joined or has dropped its build. It then builds only there.
+   * Repeats the statement if a shard has joined or has dropped its build. It then builds only
+   * there.
    */
   private static CompletableFuture<Void> requireBuilds(
       CatalogAccess access, List<Integer> shardIds, TableName buildName) {

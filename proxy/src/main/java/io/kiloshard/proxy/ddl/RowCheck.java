@@ -76,8 +76,11 @@ record RowCheck(
     return (table == null
             ? CompletableFuture.allOf()
             : SnapshotRules.requireCurrentRows(access.gateway(), table))
-        .thenCompose(_ -> Futures.mapConcurrently(
-            shardIds, shardId -> access.queryValue(shardId, formatQuery(shardId, foreignRows))))
+        .thenCompose(
+            _ ->
+                Futures.mapConcurrently(
+                    shardIds,
+                    shardId -> access.queryValue(shardId, formatQuery(shardId, foreignRows))))
         .thenApply(
             values ->
                 values.stream()

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import java.util.Map;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -18,6 +17,7 @@ import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -250,9 +250,12 @@ final class ShardJoiner {
                     .thenCompose(
                         path ->
                             copyColumns(
-                                new CatalogAccess(exact.gateway().withSettings(Map.of("search_path", path))),
+                                new CatalogAccess(
+                                    exact.gateway().withSettings(Map.of("search_path", path))),
                                 table,
-                                Stream.concat(table.listStoredColumnNames().stream(), names.stream()).toList())))
+                                Stream.concat(
+                                        table.listStoredColumnNames().stream(), names.stream())
+                                    .toList())))
         .thenCompose(
             _ ->
                 RowCheck.requireEqualCopies(

@@ -1,10 +1,10 @@
 package io.kiloshard.proxy.engine;
 
-import com.google.common.primitives.Ints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.primitives.Ints;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;

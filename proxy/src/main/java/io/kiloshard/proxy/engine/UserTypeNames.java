@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
@@ -9,6 +8,7 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -37,7 +37,8 @@ public final class UserTypeNames {
   }
 
   /** Returns the name of each of {@code typeOids}. Built-in types do not need the home shard. */
-  public static CompletableFuture<List<String>> queryAllNames(QueryContext context, int[] typeOids) {
+  public static CompletableFuture<List<String>> queryAllNames(
+      QueryContext context, int[] typeOids) {
     if (typeOids.length == 0) {
       return completedFuture(List.of());
     }
@@ -54,6 +55,7 @@ public final class UserTypeNames {
             ? reader.executeOnShard(gateway.getHomeShardId(), call)
             : reader.executeOnAnyShard(call))
         .thenApply(
-            result -> List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class)));
+            result ->
+                List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class)));
   }
 }

@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Result;

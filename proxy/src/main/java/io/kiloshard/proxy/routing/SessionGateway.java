@@ -1,11 +1,9 @@
 package io.kiloshard.proxy.routing;
 
-import java.util.OptionalInt;
-import java.util.function.BooleanSupplier;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.Result;
@@ -21,8 +19,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import java.util.function.BooleanSupplier;
-import io.kiloshard.proxy.engine.UserTypeNames;
-import io.kiloshard.proxy.engine.merge.Results;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -21,7 +18,9 @@ import io.kiloshard.proxy.ddl.CatalogReloader;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
+import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
@@ -138,7 +138,8 @@ public final class ClientStatement {
   }
 
   private void checkParameterOids(Session session) {
-    if (hasUserDefinedType && Arrays.stream(getParameterTypes()).anyMatch(TypeOids::isUserDefined)) {
+    if (hasUserDefinedType
+        && Arrays.stream(getParameterTypes()).anyMatch(TypeOids::isUserDefined)) {
       session.getKnownOids().checkDescriptions();
     }
   }
@@ -160,7 +161,10 @@ public final class ClientStatement {
   /** See {@link Operator#routeStatement}. */
   CompletableFuture<Optional<RoutedStatement>> routeStatement(
       Session session, Parameters parameters) {
-    return plan != null && isPlanCurrent(session) && !looksUpOids && session.getKnownOids().isUnaffected()
+    return plan != null
+            && isPlanCurrent(session)
+            && !looksUpOids
+            && session.getKnownOids().isUnaffected()
         ? plan.routeStatement(session, parameters)
         : Operator.NOT_ROUTED;
   }
@@ -170,7 +174,10 @@ public final class ClientStatement {
       PreparedQuery current, Session session, Parameters parameters) {
     recordOids(session);
     BooleanSupplier readsOnlyDefinitions =
-        () -> !text.runsInProxy() && text.isQuery() && KnownOids.readsOnlyDefinitions(analyzeText(session));
+        () ->
+            !text.runsInProxy()
+                && text.isQuery()
+                && KnownOids.readsOnlyDefinitions(analyzeText(session));
     session.getGateway().setDefinitionReadTest(readsOnlyDefinitions);
     CompletableFuture<Result> result = current.execute(session, parameters);
     if (looksUpOids && !isLateBound() && KnownOids.returnsOids(current.getDescription())) {
@@ -224,7 +231,8 @@ public final class ClientStatement {
             newPlan -> {
               Description description = newPlan.getDescription();
               checkResultType(description);
-              looksUpOids = declaresOids || text.mayLookUpTypes() || KnownOids.returnsOids(description);
+              looksUpOids =
+                  declaresOids || text.mayLookUpTypes() || KnownOids.returnsOids(description);
               hasUserDefinedType = description.hasUserDefinedType();
               recordOids(session);
               plan = newPlan;

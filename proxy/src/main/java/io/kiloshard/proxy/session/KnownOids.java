@@ -114,7 +114,9 @@ final class KnownOids {
     closeIf(descriptions == State.OUTDATED);
   }
 
-  /** Must precede rows with OIDs, which only a read of definitions takes from a former home shard. */
+  /**
+   * Must precede rows with OIDs, which only a read of definitions takes from a former home shard.
+   */
   void checkReturnedOids(BooleanSupplier readsOnlyDefinitions) {
     closeIf(!usesHomeShard() && !readsOnlyDefinitions.getAsBoolean());
   }

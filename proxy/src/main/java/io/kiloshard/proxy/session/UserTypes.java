@@ -78,7 +78,8 @@ final class UserTypes {
   // Catalogs that two transactions staged may be equal although their types differ.
   @SuppressWarnings("ReferenceEquality")
   CompletableFuture<Void> loadLayouts(ShardGateway gateway, IntStream typeOids) {
-    if (loadedCatalog != gateway.getPlanningCatalog() || loadedShardId != gateway.getHomeShardId()) {
+    if (loadedCatalog != gateway.getPlanningCatalog()
+        || loadedShardId != gateway.getHomeShardId()) {
       loadedShardId = gateway.getHomeShardId();
       loadedCatalog = gateway.getPlanningCatalog();
       layouts.clear();
@@ -93,7 +94,8 @@ final class UserTypes {
             .mapToObj(Integer::toUnsignedString)
             .collect(joining(",", "{", "}"));
     return readRows(
-            selectGateway(gateway).executeOnShard(gateway.getHomeShardId(), createCall(LIST_LAYOUTS, array)))
+            selectGateway(gateway)
+                .executeOnShard(gateway.getHomeShardId(), createCall(LIST_LAYOUTS, array)))
         .thenCompose(
             rows -> {
               Map<Integer, Layout> loaded =
@@ -133,7 +135,8 @@ final class UserTypes {
                 return completedFuture(OptionalInt.empty());
               }
               ShardCall findOid = createCall(FIND_OID, names.getFirst().toArray(String[]::new));
-              return readRows(selectGateway(gateway).executeOnShard(gateway.getHomeShardId(), findOid))
+              return readRows(
+                      selectGateway(gateway).executeOnShard(gateway.getHomeShardId(), findOid))
                   .thenApply(
                       rows ->
                           rows.stream()

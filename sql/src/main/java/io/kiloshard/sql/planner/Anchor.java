@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The table whose buckets divide a block's FROM and WHERE: each input row derives from exactly one
- * of its rows. Tables that are joined to it within buckets are read in place, so the anchor's bucket
- * filter alone selects the result.
+ * of its rows. Tables that are joined to it within buckets are read in place, so the anchor's
+ * bucket filter alone selects the result.
  *
  * @param tables one table, or one for each operand of a UNION ALL
  */

@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import java.util.ArrayList;
 import static io.kiloshard.core.catalog.SqlText.formatColumnList;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
@@ -20,6 +19,7 @@ import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -97,7 +97,9 @@ record StepWriter(
       select.expandTableCommand(splicer);
     }
     List<Source> sources =
-        block.getSources().stream().filter(source -> isRendered.test(source.getItem().span())).toList();
+        block.getSources().stream()
+            .filter(source -> isRendered.test(source.getItem().span()))
+            .toList();
     sources.forEach(source -> addSourceEdits(splicer, block, source));
     addFilters(splicer, block, sources);
     for (Block.Nested nested : block.getNestedBlocks()) {
@@ -235,7 +237,8 @@ record StepWriter(
         joinedTables.add(source);
       }
     }
-    predicates.addAll(new JoinedTableFilters(splicer, joinedTables, filterParameter).addFilters(block));
+    predicates.addAll(
+        new JoinedTableFilters(splicer, joinedTables, filterParameter).addFilters(block));
     String filter =
         predicates.stream().filter(predicate -> !predicate.isEmpty()).collect(joining(" AND "));
     if (!filter.isEmpty()) {

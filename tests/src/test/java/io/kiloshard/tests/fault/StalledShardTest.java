@@ -1,14 +1,14 @@
 package io.kiloshard.tests.fault;
 
-import io.kiloshard.core.routing.Buckets;
-import java.sql.Types;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -113,7 +113,8 @@ class StalledShardTest {
         "EXECUTE get_value(" + key + ")",
         "DEALLOCATE get_value");
     try (var statement =
-        connection.prepareStatement("SELECT FROM counters WHERE id = " + key + " AND current_date = ?")) {
+        connection.prepareStatement(
+            "SELECT FROM counters WHERE id = " + key + " AND current_date = ?")) {
       statement.setObject(1, "today", Types.OTHER);
       assertThat(statement.executeQuery().next()).isTrue();
     }

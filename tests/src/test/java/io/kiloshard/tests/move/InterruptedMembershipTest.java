@@ -1,9 +1,7 @@
 package io.kiloshard.tests.move;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.postgresql.util.PGobject;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.NodeConfig;
@@ -20,10 +18,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.util.PGobject;
 
 /** Each test adds shard-1 to a cluster of one shard, and removes it. */
 class InterruptedMembershipTest {

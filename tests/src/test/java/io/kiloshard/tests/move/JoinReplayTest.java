@@ -191,7 +191,9 @@ class JoinReplayTest {
     for (var shard : cluster.getStatus().get("shards")) {
       try (Connection connection = cluster.openShardConnection(shard.get("primary").asText())) {
         Sql.executeSql(connection, "SET search_path = tenant", "SET enable_seqscan = off");
-        assertThat(Sql.queryLong(connection, "SELECT count(*) FROM tags WHERE get_key(name) = 'aa'")).isOne();
+        assertThat(
+                Sql.queryLong(connection, "SELECT count(*) FROM tags WHERE get_key(name) = 'aa'"))
+            .isOne();
       }
     }
   }

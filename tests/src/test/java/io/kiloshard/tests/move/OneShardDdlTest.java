@@ -80,10 +80,16 @@ class OneShardDdlTest {
       Sql.executeSql(shard, "COMMIT");
       cluster.waitUntilReady();
 
-      assertThat(cluster.queryShards("UPDATE kiloshard.index_builds SET renewed_at = renewed_at - interval '1 minute' RETURNING 1")).hasSize(1);
+      assertThat(
+              cluster.queryShards(
+                  "UPDATE kiloshard.index_builds SET renewed_at = renewed_at - interval '1 minute' RETURNING 1"))
+          .hasSize(1);
       Polling.waitUntil(
           "the build is dropped",
-          () -> cluster.queryShards("SELECT FROM pg_index WHERE indrelid = 'codes'::regclass").isEmpty());
+          () ->
+              cluster
+                  .queryShards("SELECT FROM pg_index WHERE indrelid = 'codes'::regclass")
+                  .isEmpty());
     }
     try (Connection writer = cluster.openConnection()) {
       Sql.executeSql(writer, "INSERT INTO codes VALUES (1), (1)");

@@ -51,7 +51,8 @@ class OpenTransactionMoveTest {
           CREATE TABLE items (buyer int, product int REFERENCES products ON DELETE CASCADE,
             PRIMARY KEY (buyer, product)) WITH (shard_key = 'buyer')""",
           "INSERT INTO products VALUES (1, 0), (2, 0), (3, 0)",
-          "INSERT INTO items VALUES (%d, 1), (%d, 2), (%d, 3)".formatted(keys[0], keys[1], keys[3]));
+          "INSERT INTO items VALUES (%d, 1), (%d, 2), (%d, 3)"
+              .formatted(keys[0], keys[1], keys[3]));
       for (int key : keys) {
         executeSql(connection, "INSERT INTO copied_first VALUES (%d, 100)".formatted(key));
       }

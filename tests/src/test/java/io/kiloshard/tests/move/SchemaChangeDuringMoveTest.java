@@ -348,7 +348,9 @@ class SchemaChangeDuringMoveTest {
       moveUntilCleanup();
     } else {
       moveUntilImportOf("z.last");
-      Polling.waitUntil("the target has the rows", () -> Sql.queryLong(target, "SELECT count(*) FROM m.items") == 2);
+      Polling.waitUntil(
+          "the target has the rows",
+          () -> Sql.queryLong(target, "SELECT count(*) FROM m.items") == 2);
       Sql.executeSql(connection, "UPDATE items SET note = 'late'");
     }
     Connection copy = isReleased ? source : target;
@@ -357,7 +359,11 @@ class SchemaChangeDuringMoveTest {
       Sql.executeSql(copy, "ROLLBACK");
       Polling.waitUntil(
           "the move waits for the second row",
-          () -> Sql.queryLong(copy, "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted") > 0);
+          () ->
+              Sql.queryLong(
+                      copy,
+                      "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted")
+                  > 0);
 
       Sql.executeSql(connection, "SET lock_timeout = '10s'", "DELETE FROM kinds WHERE id = 1");
     }

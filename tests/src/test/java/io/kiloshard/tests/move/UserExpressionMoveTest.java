@@ -1,6 +1,5 @@
 package io.kiloshard.tests.move;
 
-import org.postgresql.jdbc.PgResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.jdbc.PgResultSet;
 import org.postgresql.util.PGobject;
 
 /**
@@ -148,10 +148,14 @@ class UserExpressionMoveTest {
         INSERT INTO names VALUES (1, 'Aa'), (2, 'Bb')
         """);
     try {
-      moveBesideWrites("INSERT INTO names VALUES (3, 'Cc')", "UPDATE names SET name = 'Dd' WHERE id = 2");
+      moveBesideWrites(
+          "INSERT INTO names VALUES (3, 'Cc')", "UPDATE names SET name = 'Dd' WHERE id = 2");
 
       Sql.executeSql(connection, "SET enable_seqscan = off");
-      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM names WHERE get_key(name) IN ('aa', 'cc', 'dd')"))
+      assertThat(
+              Sql.queryLong(
+                  connection,
+                  "SELECT count(*) FROM names WHERE get_key(name) IN ('aa', 'cc', 'dd')"))
           .isEqualTo(3);
     } finally {
       Sql.executeSql(connection, "DROP FUNCTION public.fold");
@@ -174,13 +178,18 @@ class UserExpressionMoveTest {
       CompletableFuture<?> move = startMove();
       Polling.waitUntil(
           "the move ends or names the function",
-          () -> move.isDone() || readNewLog().contains("ALTER FUNCTION m.get_key(text) SET search_path"));
+          () ->
+              move.isDone()
+                  || readNewLog().contains("ALTER FUNCTION m.get_key(text) SET search_path"));
       assertThat(move).isNotDone();
       Sql.executeSql(connection, "ALTER FUNCTION get_key SET search_path = m");
       move.join();
 
       Sql.executeSql(connection, "SET enable_seqscan = off");
-      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM public.names WHERE get_key(name) = 'aa'")).isOne();
+      assertThat(
+              Sql.queryLong(
+                  connection, "SELECT count(*) FROM public.names WHERE get_key(name) = 'aa'"))
+          .isOne();
     } finally {
       Sql.executeSql(connection, "DROP TABLE public.names", "DROP FUNCTION public.fold");
     }
@@ -198,7 +207,8 @@ class UserExpressionMoveTest {
         "INSERT INTO items SELECT n, 7, n % 2 FROM generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = 0",
         "INSERT INTO written_last VALUES (1)");
     String page = "SELECT id FROM items WHERE seller = 7 ORDER BY id LIMIT 100";
-    List<List<String>> expectedRows = Sql.queryRows(connection, "SELECT id FROM items WHERE kind = 0 ORDER BY id");
+    List<List<String>> expectedRows =
+        Sql.queryRows(connection, "SELECT id FROM items WHERE kind = 0 ORDER BY id");
     CompletableFuture<?> move;
     try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
       Sql.executeSql(target, "BEGIN", "LOCK m.written_last IN SHARE MODE");
@@ -216,7 +226,9 @@ class UserExpressionMoveTest {
   @Test
   void movesTablesThatAreHashPartitionedByAnEnum() throws Exception {
     createTypeWithDifferentOids();
-    Sql.executeSql(connection, "CREATE TYPE region AS ENUM ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h', 'i', 'j')");
+    Sql.executeSql(
+        connection,
+        "CREATE TYPE region AS ENUM ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h', 'i', 'j')");
     var writes = new ArrayList<String>();
     for (String table : List.of("keyed", "keyless")) {
       Sql.executeSql(
@@ -239,7 +251,10 @@ class UserExpressionMoveTest {
 
     for (String table : List.of("keyed", "keyless")) {
       for (char region = 'a'; region <= 'j'; region++) {
-        assertThat(Sql.queryLong(connection, "SELECT sum(total) FROM %s WHERE region = '%s'".formatted(table, region)))
+        assertThat(
+                Sql.queryLong(
+                    connection,
+                    "SELECT sum(total) FROM %s WHERE region = '%s'".formatted(table, region)))
             .isEqualTo(13);
       }
     }
@@ -465,7 +480,10 @@ class UserExpressionMoveTest {
   @Test
   void openConnectionKeepsItsTypeOids() throws Exception {
     createTypeWithDifferentOids();
-    Sql.executeSql(connection, "CREATE TABLE people (id serial, mood mood)", "INSERT INTO people (mood) VALUES ('good')");
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE people (id serial, mood mood)",
+        "INSERT INTO people (mood) VALUES ('good')");
     String query = "SELECT oid FROM pg_type WHERE typname = 'mood'";
     String typeOid = Sql.queryString(connection, query);
     var parameter = new PGobject();
@@ -475,7 +493,9 @@ class UserExpressionMoveTest {
     finishMove(startMove());
 
     assertThat(Sql.queryString(connection, query)).isEqualTo(typeOid);
-    assertThat(Sql.queryString(connection, "SELECT enumlabel FROM pg_enum WHERE enumtypid = " + typeOid))
+    assertThat(
+            Sql.queryString(
+                connection, "SELECT enumlabel FROM pg_enum WHERE enumtypid = " + typeOid))
         .isEqualTo("good");
     assertThat(Sql.queryString(connection, "SELECT ?::text || '!'", parameter)).isEqualTo("good!");
     try (var statement = connection.createStatement()) {
