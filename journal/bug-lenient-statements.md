@@ -18,7 +18,8 @@ The proxy implements these commands itself, and lacked PostgreSQL's checks.
 
 ## Still open
 
-`OpenDifferencesTest` shows it. It changes no stored data.
+`OpenDifferencesTest` shows each. Neither changes stored data.
 
 - After a write of the transaction, above READ COMMITTED or in a write, a skipped subquery that fails on its own rows still raises the error. It has aborted the shard's transaction,
   so a second attempt would need a savepoint around every bounded query. The second attempt also fails for tables beyond `intermediate_result_bytes`.
+- A view's unqualified whole row keeps the type `record` beside a system relation or a function with unknown columns, one of which could have that name.

@@ -14,4 +14,4 @@ The manual of the last release promises text, so an error would break the progra
 
 **Cost.** Such a call needs a shard, and its plan is not cached.
 
-**Test.** `IdsWithoutShardsTest`.
+**Test.** `IdsWithoutShardsTest`, and `OpenDifferencesTest` for the rest.

@@ -3,6 +3,10 @@ package io.kiloshard.tests.query;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.SQLException;
+import java.sql.Connection;
+import io.kiloshard.core.routing.Buckets;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.kiloshard.tests.harness.Sql;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,5 +64,24 @@ class OpenDifferencesTest {
         "DECLARE rates CURSOR FOR SELECT get_open_rate() FROM orders",
         "UPDATE open_rates SET rate = 2");
     schema.assertSameRows("FETCH 1 FROM rates");
+  }
+
+  @Test
+  @ExpectedToFail(value = JOURNAL, withExceptions = PSQLException.class)
+  void viewRowHasItsTypeBesideASystemRelation() throws SQLException {
+    schema.executeOnBoth("CREATE VIEW all_orders AS SELECT buyer_id FROM orders");
+    schema.assertSameRows(
+        "SELECT (coalesce(v)).buyer_id FROM all_orders v, pg_am WHERE buyer_id = 5 LIMIT 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-untyped-key-argument.md",
+      withExceptions = AssertionError.class)
+  void untypedIntegerKeyHasItsBucketBesideATextKey() throws SQLException {
+    schema.executeOnBoth("CREATE TABLE tenants (id bigserial, name text) WITH (shard_key = 'name')");
+    Connection connection = schema.getClusterConnection();
+    assertThat(Sql.queryLong(connection, "SELECT kiloshard.next_id('7')") % Buckets.COUNT)
+        .isEqualTo(Buckets.hashInteger(7));
   }
 }
