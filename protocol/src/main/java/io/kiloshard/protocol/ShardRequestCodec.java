@@ -21,6 +21,7 @@ import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.kiloshard.protocol.wire.Requests;
 import io.netty.buffer.ByteBuf;
+import java.util.EnumSet;
 
 /**
  * Encodes or decodes the requests of one connection. It is stateful: every encoded request must be
@@ -28,7 +29,8 @@ import io.netty.buffer.ByteBuf;
  */
 public final class ShardRequestCodec {
   private static final EnumMapping<Step, Requests.End.Step> STEPS =
-      new EnumMapping<>(Step.class, Requests.End.Step.class);
+      new EnumMapping<>(
+          Step.class, EnumSet.complementOf(EnumSet.of(Step.WITHDRAW)), Requests.End.Step.class);
 
   private final StatementRequestCodec statements = new StatementRequestCodec();
   private final PageRequestCodec pages = new PageRequestCodec();
@@ -121,7 +123,8 @@ public final class ShardRequestCodec {
   private static Requests.End encodeEnd(End end) {
     var builder =
         Requests.End.newBuilder()
-            .setStep(STEPS.encodeValue(end.step()))
+            .setStep(STEPS.encodeValue(end.step() == Step.WITHDRAW ? Step.RESOLVE : end.step()))
+            .setWithdraws(end.step() == Step.WITHDRAW)
             .setTransactionId(encodeTransactionId(end.transactionId()))
             .addAllDecisionShardIds(end.decisionShardIds())
             .setTimestamp(end.timestamp())
@@ -134,7 +137,7 @@ public final class ShardRequestCodec {
   private static End decodeEnd(int shardId, Requests.End end) {
     return new End(
         shardId,
-        STEPS.decodeValue(end.getStep()),
+        end.getWithdraws() ? Step.WITHDRAW : STEPS.decodeValue(end.getStep()),
         decodeTransactionId(end.getTransactionId()),
         end.getDecisionShardIdsList(),
         end.getTimestamp(),

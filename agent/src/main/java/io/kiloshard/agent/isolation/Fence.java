@@ -4,9 +4,11 @@ import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TableSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A prepared part, whose transaction may already be acknowledged or visible on another shard.
@@ -40,6 +42,10 @@ public final class Fence {
   /** Until this is set, nobody knows that the part is prepared, so no part can be visible. */
   private boolean isPrepared;
 
+  /** The part's own shard, while no other shard can know that the part is prepared. */
+  private @Nullable Integer unreportedShardId;
+
+  private boolean isWithdrawn;
   private boolean isDecided;
   private boolean hasEnded;
   private boolean isUnreachable;
@@ -71,6 +77,22 @@ public final class Fence {
     isPrepared = true;
   }
 
+  /** Must be called together with {@link #markPrepared}, and never for an inherited part. */
+  public void allowWithdrawal(int shardId) {
+    unreportedShardId = name.isOneRound() ? shardId : null;
+  }
+
+  /** Must precede each answer from which its recipient could conclude a commit. */
+  public void preventWithdrawal() {
+    unreportedShardId = null;
+  }
+
+  /** Returns whether the transaction can no longer commit. The part must then be rolled back. */
+  public boolean tryWithdraw() {
+    isWithdrawn = unreportedShardId != null && !isDecided;
+    return isWithdrawn;
+  }
+
   public PreparedName getName() {
     return name;
   }
@@ -89,10 +111,15 @@ public final class Fence {
 
   /** Answers an inquiry about this part of a one-round commit. */
   Decision describePart() {
+    preventWithdrawal();
+    return createAnswer();
+  }
+
+  private Decision createAnswer() {
     if (isDecided) {
       return new Decision(Decision.Outcome.COMMITTED, timestamp);
     }
-    return isPrepared
+    return isPrepared && !isWithdrawn
         ? new Decision(Decision.Outcome.PREPARED, partTimestamp)
         : new Decision(Decision.Outcome.UNDECIDED, partTimestamp);
   }
@@ -171,7 +198,13 @@ public final class Fence {
     isInquiring = true;
     long number = ++inquiryCount;
     host.scheduleTask(() -> checkReachability(number), UNREACHABLE_MILLIS);
-    Inquiry.send(host, name, clock.getAsLong())
+    long minTimestamp = clock.getAsLong();
+    Inquiry.send(
+            name,
+            shardId ->
+                Objects.equals(unreportedShardId, shardId)
+                    ? CompletableFuture.completedFuture(createAnswer())
+                    : host.sendInquiry(shardId, name.transactionId(), minTimestamp))
         .whenComplete(
             (decision, failure) -> {
               isInquiring = false;

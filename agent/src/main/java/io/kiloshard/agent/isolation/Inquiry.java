@@ -4,6 +4,7 @@ import io.kiloshard.agent.isolation.Decision.Outcome;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardRequest.End;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,10 @@ final class Inquiry {
 
   /** The result is never PREPARED. It fails if the answer depends on an unreachable shard. */
   static CompletableFuture<Decision> send(
-      IsolationHost host, PreparedName name, long minTimestamp) {
+      PreparedName name, IntFunction<CompletableFuture<Decision>> sender) {
     var inquiry = new Inquiry(name.decisionShardIds().size());
     for (int shardId : name.decisionShardIds()) {
-      host.sendInquiry(shardId, name.transactionId(), minTimestamp)
-          .whenComplete(inquiry::addAnswer);
+      sender.apply(shardId).whenComplete(inquiry::addAnswer);
     }
     return inquiry.result;
   }

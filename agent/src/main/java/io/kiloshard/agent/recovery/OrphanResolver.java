@@ -26,6 +26,7 @@ public final class OrphanResolver {
 
   private static final Logger LOG = LoggerFactory.getLogger(OrphanResolver.class);
 
+  private final int ownShardId;
   private final TransactionControl transactions;
   private final RecoveryCluster cluster;
   private final Executor executor;
@@ -35,7 +36,8 @@ public final class OrphanResolver {
   private final Set<PreparedName> inheritedNames;
 
   public OrphanResolver(
-      TransactionControl transactions, RecoveryCluster cluster, Executor executor) {
+      int ownShardId, TransactionControl transactions, RecoveryCluster cluster, Executor executor) {
+    this.ownShardId = ownShardId;
     this.transactions = transactions;
     this.cluster = cluster;
     this.executor = executor;
@@ -66,7 +68,11 @@ public final class OrphanResolver {
         name.decisionShardIds().stream().filter(shardId -> !cluster.isRemoved(shardId)).toList();
     for (int shardId : shardIds) {
       try {
-        PartState state = cluster.resolvePart(shardId, name.transactionId());
+        // A part that has been asked can no longer be withdrawn.
+        PartState state =
+            shardId == ownShardId && name.isOneRound()
+                ? PartState.PREPARED
+                : cluster.resolvePart(shardId, name.transactionId());
         if (state != PartState.PREPARED) {
           return state == PartState.COMMITTED;
         }

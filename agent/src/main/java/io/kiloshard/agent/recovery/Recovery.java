@@ -25,6 +25,7 @@ public final class Recovery implements AutoCloseable {
         shard -> {
           var resolver =
               new OrphanResolver(
+                  shard.getShardId(),
                   shard.getService(TransactionControl.class),
                   cluster,
                   task -> shard.startThread("orphan", task));

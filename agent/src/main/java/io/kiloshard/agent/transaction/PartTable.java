@@ -123,7 +123,7 @@ public final class PartTable<T extends TransactionPart> {
           request.completeWithReply(Completed.ofCommand("COMMIT", host.getCommitCounter()));
       case ROLLBACK, ROLLBACK_PREPARED ->
           request.completeWithReply(Completed.ofCommand("ROLLBACK", 0));
-      case RESOLVE ->
+      case RESOLVE, WITHDRAW ->
           host.readDecision(end.transactionId())
               .thenApply(isCommitted -> isCommitted ? PartState.COMMITTED : PartState.ABSENT)
               .whenComplete(

@@ -12,6 +12,7 @@ import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.pacing.ReportQueue;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
@@ -29,6 +30,7 @@ import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +55,15 @@ final class PinnedBackend {
       Command.createStatement("SET LOCAL synchronous_commit = off");
   private static final ShardStatement CHECK_CONSTRAINTS =
       Command.createStatement("SET CONSTRAINTS ALL IMMEDIATE");
+  private static final ShardStatement SELECT_TRIGGERS =
+      Command.createStatement(
+          """
+          SELECT DISTINCT pg_catalog.format('%I.%I', n.nspname, c.conname)
+            FROM pg_catalog.pg_constraint c
+            JOIN pg_catalog.pg_namespace n ON n.oid OPERATOR(pg_catalog.=) c.connamespace
+           WHERE pg_catalog.concat(n.nspname, '.', c.conname) OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.text[])
+             AND pg_catalog.has_schema_privilege(n.oid, 'USAGE')
+          """);
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
 
   /**
@@ -222,12 +233,45 @@ final class PinnedBackend {
 
   /**
    * Runs the deferred constraint checks, which may wait for locks. A failure fails the transaction.
+   *
+   * @param writingTriggers run first, while the checks of their own writes are still deferred
    */
-  CompletableFuture<@Nullable SqlException> checkConstraints(PendingRequest request) {
-    return lease == null || !lease.backend().isInValidTransaction()
-        ? CompletableFuture.completedFuture(null)
-        : runCancellable(lease.backend(), request, List.of(new Command(CHECK_CONSTRAINTS)))
-            .thenApply(outcome -> findError(request, outcome));
+  CompletableFuture<@Nullable SqlException> checkConstraints(
+      PendingRequest request, List<String> writingTriggers) {
+    if (lease == null || !lease.backend().isInValidTransaction()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Backend backend = lease.backend();
+    if (writingTriggers.isEmpty()) {
+      return runChecks(backend, request, List.of());
+    }
+    // The transaction may have dropped a trigger, or lack the privilege to name it.
+    var query =
+        new Command(
+            SELECT_TRIGGERS, Parameters.ofText(SqlText.formatArray(writingTriggers.stream())));
+    return runCancellable(backend, request, List.of(query))
+        .thenCompose(
+            outcome ->
+                outcome.error() != null
+                    ? CompletableFuture.completedFuture(findError(request, outcome))
+                    : runChecks(
+                        backend,
+                        request,
+                        query.getRows().decodeRows().stream()
+                            .map(row -> new String(row[0], StandardCharsets.UTF_8))
+                            .toList()));
+  }
+
+  private static CompletableFuture<@Nullable SqlException> runChecks(
+      Backend backend, PendingRequest request, List<String> firstNames) {
+    var commands = new ArrayList<Command>();
+    if (!firstNames.isEmpty()) {
+      commands.add(
+          Command.ofUnprepared("SET CONSTRAINTS " + String.join(", ", firstNames) + " IMMEDIATE"));
+    }
+    commands.add(new Command(CHECK_CONSTRAINTS));
+    return runCancellable(backend, request, commands)
+        .thenApply(outcome -> findError(request, outcome));
   }
 
   void closePortal(int portalId) {

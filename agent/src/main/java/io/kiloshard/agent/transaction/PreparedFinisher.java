@@ -12,6 +12,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -56,6 +57,22 @@ final class PreparedFinisher {
         .runReserved(BackendPool.SUPERUSER_SETTINGS, rollback)
         .thenApply(
             _ -> Completed.ofCommand(rollback.getCommandTag(), shard.commitCounter().getValue()));
+  }
+
+  /** The other parts may all be prepared, so a disk that lacks this rollback would commit. */
+  CompletableFuture<ShardReply> withdrawPart(PreparedName name) {
+    Command mark = CommitCounter.createDecisionCommand(List.of(), Map.of());
+    return rollbackPart(name)
+        .thenCompose(
+            _ ->
+                shard
+                    .pool()
+                    .runReserved(
+                        BackendPool.SUPERUSER_SETTINGS,
+                        List.of(new Command(BEGIN), mark, new Command(COMMIT))))
+        .thenApply(
+            _ ->
+                Completed.ofCommand("ROLLBACK PREPARED", shard.commitCounter().recordCommit(mark)));
   }
 
   private void sendQueue() {

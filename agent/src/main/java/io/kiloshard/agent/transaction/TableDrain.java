@@ -13,25 +13,32 @@ import java.util.function.BooleanSupplier;
 /** One shard's side of the {@link TableDrainStep}s for some tables. Confined to the event loop. */
 final class TableDrain {
   /** A longer wait continues in PostgreSQL, where the deadlock detector sees it. */
-  private static final long HOLD_TIMEOUT_MILLIS = 1_500;
+  private static final long DRAIN_TIMEOUT_MILLIS = 750;
 
-  private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+  /** A held statement must be admitted before its queue timeout. */
+  private static final long RETRY_DRAIN_TIMEOUT_MILLIS = 3_500;
+
+  private static final long HOLD_MARGIN_MILLIS = 750;
   private static final long POLL_INTERVAL_MILLIS = 1;
 
   private record HeldStatement(Participation transaction, CompletableFuture<Void> admission) {}
 
   final TableSet table;
+  final int deadlockCount;
+  private final long timeoutMillis;
   private final EventLoop loop;
   private final BooleanSupplier isTableUsed;
   private List<HeldStatement> heldStatements = new ArrayList<>();
   private long maxStartMillis = TableDrainStep.HOLD_ALL;
   private boolean isDrained;
 
-  TableDrain(EventLoop loop, TableSet table, BooleanSupplier isTableUsed) {
+  TableDrain(EventLoop loop, TableSet table, int deadlockCount, BooleanSupplier isTableUsed) {
+    this.deadlockCount = deadlockCount;
+    timeoutMillis = deadlockCount == 0 ? DRAIN_TIMEOUT_MILLIS : RETRY_DRAIN_TIMEOUT_MILLIS;
     this.loop = loop;
     this.table = table;
     this.isTableUsed = isTableUsed;
-    loop.schedule(this::end, HOLD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    loop.schedule(this::end, timeoutMillis + HOLD_MARGIN_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Completes when {@code transaction} may use the table for the first time on this shard. */
@@ -51,7 +58,7 @@ final class TableDrain {
     }
     admitTransactions(millis);
     var drained = new CompletableFuture<Void>();
-    pollTransactions(drained, System.nanoTime() + DRAIN_TIMEOUT_NANOS);
+    pollTransactions(drained, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
     return drained;
   }
 

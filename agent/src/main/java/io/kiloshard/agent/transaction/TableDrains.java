@@ -74,11 +74,15 @@ final class TableDrains {
       endTransaction(owner);
     }
     owner = transaction;
+    // The drain of an attempt that a savepoint has undone ends by its own timeout.
+    drainsByTable.values().removeIf(drain -> drain.deadlockCount < step.deadlockCount());
     List<TableName> newTables =
         step.tables().stream().filter(table -> !drainsByTable.containsKey(table)).toList();
     if (!newTables.isEmpty()) {
       TableSet tables = TableSet.of(newTables);
-      var drain = new TableDrain(loop, tables, () -> isUsedByOthers(tables, transaction));
+      var drain =
+          new TableDrain(
+              loop, tables, step.deadlockCount(), () -> isUsedByOthers(tables, transaction));
       newTables.forEach(table -> drainsByTable.put(table, drain));
     }
     return step.maxStartMillis() == TableDrainStep.HOLD_ALL

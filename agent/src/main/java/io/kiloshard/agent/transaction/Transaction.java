@@ -138,13 +138,6 @@ public final class Transaction extends TransactionPart {
     inheritPart(name);
   }
 
-  /**
-   * Makes the client wait for COMMIT PREPARED, for a write that the part's fence does not cover.
-   */
-  void requireVisibleCommit() {
-    needsVisibleCommit = true;
-  }
-
   void executeStatement(PendingStatement statement, Participation participation) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
@@ -378,17 +371,17 @@ public final class Transaction extends TransactionPart {
     TableSet written = writes.getUnion().tables();
     DeferrableTables deferrable = shard.deferrableTables();
     boolean hasChecks = deferrable.find(catalog).intersects(written);
+    List<String> writingTriggers =
+        hasChecks ? deferrable.listWritingTriggers(catalog, written) : List.of();
     boolean needsCheck =
         !hasCheckedConstraints
             && (isAwaited
                 ? hasChecks || changesCatalog
-                : hasChecks
-                    && !changesCatalog
-                    && !deferrable.findWithWritingTriggers(catalog).intersects(written));
+                : hasChecks && !changesCatalog && writingTriggers.isEmpty());
     hasCheckedConstraints |= needsCheck;
     return needsCheck
         ? backend
-            .checkConstraints(request)
+            .checkConstraints(request, writingTriggers)
             .thenApply(
                 error ->
                     error == null
@@ -451,8 +444,9 @@ public final class Transaction extends TransactionPart {
   }
 
   @Override
-  protected CompletableFuture<ShardReply> sendRollbackPrepared(PreparedName name) {
-    return finisher.rollbackPart(name);
+  protected CompletableFuture<ShardReply> sendRollbackPrepared(
+      PreparedName name, boolean isWithdrawal) {
+    return isWithdrawal ? finisher.withdrawPart(name) : finisher.rollbackPart(name);
   }
 
   @Override

@@ -75,7 +75,9 @@ public abstract class TransactionPart {
   protected abstract CompletableFuture<ShardReply> sendCommitPrepared(
       PreparedName name, boolean isAwaited);
 
-  protected abstract CompletableFuture<ShardReply> sendRollbackPrepared(PreparedName name);
+  /** With {@code isWithdrawal}, the commit counter must reveal a disk that lacks the rollback. */
+  protected abstract CompletableFuture<ShardReply> sendRollbackPrepared(
+      PreparedName name, boolean isWithdrawal);
 
   protected abstract CompletableFuture<Void> sendRollback();
 
@@ -124,6 +126,7 @@ public abstract class TransactionPart {
       case PREPARE -> enqueueCommitStep(request, end, () -> prepareCommit(request, end));
       case COMMIT_PREPARED, ROLLBACK_PREPARED ->
           enqueueRequest(request, () -> finishPrepared(request, end));
+      case WITHDRAW -> enqueueRequest(request, () -> withdrawPart(request, end));
       case ROLLBACK, RESOLVE -> {
         abort(createUnknownError());
         enqueueRequest(request, () -> replyAfterAbort(request, end));
@@ -272,6 +275,7 @@ public abstract class TransactionPart {
         .thenApply(
             _ -> {
               newFence.markPrepared();
+              newFence.allowWithdrawal(end.shardId());
               return completed.withTimestamp(newFence.getPartTimestamp());
             });
   }
@@ -286,7 +290,7 @@ public abstract class TransactionPart {
     if (state != State.PREPARED || prepared == null) {
       table.replyAfterEnd(request, end);
     } else if (end.step() == Step.ROLLBACK_PREPARED) {
-      endWithReply(request, sendRollbackPrepared(prepared.getName()));
+      endWithReply(request, sendRollbackPrepared(prepared.getName(), /* isWithdrawal= */ false));
     } else {
       endWithReply(
           request,
@@ -297,11 +301,20 @@ public abstract class TransactionPart {
     }
   }
 
+  private void withdrawPart(PendingRequest request, End end) {
+    if (state == State.PREPARED && fence != null && fence.tryWithdraw()) {
+      endWithReply(request, sendRollbackPrepared(fence.getName(), /* isWithdrawal= */ true));
+    } else {
+      replyAfterAbort(request, end);
+    }
+  }
+
   private void replyAfterAbort(PendingRequest request, End end) {
-    if (end.step() == Step.RESOLVE
+    if (end.step() != Step.ROLLBACK
         && state == State.PREPARED
         && fence != null
         && fence.getName().isOneRound()) {
+      fence.preventWithdrawal();
       request.completeWithReply(
           PartState.PREPARED.createReply(table.host.getCommitCounter(), fence.getPartTimestamp()));
     } else {

@@ -32,6 +32,7 @@ public record WriteRules(
    * @param readsKey whether it can depend on the row's shard key or routing ID
    * @param isRecomputation whether it has no WHEN condition, and each call overwrites what the
    *     earlier calls for the same group of rows have stored
+   * @param deferrableName the name of a deferrable constraint trigger, and otherwise null
    */
   public record Trigger(
       boolean isBefore,
@@ -40,7 +41,8 @@ public record WriteRules(
       List<String> assignedColumns,
       boolean readsKey,
       boolean hasTransitionTable,
-      boolean isRecomputation) {}
+      boolean isRecomputation,
+      @Nullable String deferrableName) {}
 
   /** A CHECK constraint, and the columns that its SQL {@code expression} reads. */
   public record Check(String name, String expression, List<String> columns) {}

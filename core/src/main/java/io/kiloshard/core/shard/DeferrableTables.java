@@ -2,14 +2,15 @@ package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
-import java.util.function.Predicate;
+import io.kiloshard.core.catalog.WriteRules;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Caches the tables whose writes can run checks at COMMIT. Confined to one event loop. */
 public final class DeferrableTables {
   private @Nullable Catalog cachedCatalog;
   private TableSet tables = TableSet.EMPTY;
-  private TableSet tablesWithWritingTriggers = TableSet.EMPTY;
+  private List<Table> tablesWithWritingTriggers = List.of();
 
   public TableSet find(Catalog catalog) {
     adoptCatalog(catalog);
@@ -17,34 +18,40 @@ public final class DeferrableTables {
   }
 
   /**
-   * Returns those whose deferred trigger may write. After SET CONSTRAINTS ALL IMMEDIATE, the checks
-   * of its writes would run earlier than in a COMMIT.
+   * Returns each deferrable trigger on {@code written} that writes, as {@code schema.name} without
+   * quotes. After SET CONSTRAINTS ALL IMMEDIATE, the checks of their writes would run earlier than
+   * in a COMMIT.
    */
-  public TableSet findWithWritingTriggers(Catalog catalog) {
+  public List<String> listWritingTriggers(Catalog catalog, TableSet written) {
     adoptCatalog(catalog);
-    return tablesWithWritingTriggers;
+    return tablesWithWritingTriggers.stream()
+        .filter(table -> written.intersects(TableSet.of(List.of(table.name()))))
+        .flatMap(
+            table ->
+                listTriggerNames(table).stream().map(name -> table.name().schema() + '.' + name))
+        .toList();
   }
 
   @SuppressWarnings("ReferenceEquality") // Staged catalogs can share a version.
   private void adoptCatalog(Catalog catalog) {
     if (catalog != cachedCatalog) {
       cachedCatalog = catalog;
-      tables = selectTables(catalog, _ -> true);
+      List<Table> deferrable =
+          catalog.tables().stream().filter(Table::hasDeferrableConstraints).toList();
+      tables = TableSet.of(deferrable.stream().map(Table::name).toList());
       tablesWithWritingTriggers =
-          selectTables(
-              catalog,
-              table ->
-                  table.hasTrait(Table.Trait.TRIGGERS)
-                      && !table.hasTrait(Table.Trait.ROW_LOCAL_TRIGGERS));
+          deferrable.stream().filter(table -> !listTriggerNames(table).isEmpty()).toList();
     }
   }
 
-  private static TableSet selectTables(Catalog catalog, Predicate<Table> filter) {
-    return TableSet.of(
-        catalog.tables().stream()
-            .filter(Table::hasDeferrableConstraints)
-            .filter(filter)
-            .map(Table::name)
-            .toList());
+  private static List<String> listTriggerNames(Table table) {
+    WriteRules rules = table.writeRules();
+    return rules == null
+        ? List.of()
+        : rules.triggers().stream()
+            .filter(
+                trigger -> trigger.deferrableName() != null && !trigger.access().writes().isEmpty())
+            .map(WriteRules.Trigger::deferrableName)
+            .toList();
   }
 }

@@ -28,6 +28,12 @@ public enum PartState {
     throw new IllegalArgumentException("unexpected command tag '" + reply.commandTag() + "'");
   }
 
+  /** Tests whether the reply to {@link ShardRequest.Step#WITHDRAW} confirms the rollback. */
+  public static boolean isWithdrawal(ShardReply reply) {
+    return reply instanceof ShardReply.Completed completed
+        && completed.commandTag().equals("ROLLBACK PREPARED");
+  }
+
   public ShardReply.Completed createReply(long commitCounter, long timestamp) {
     return ShardReply.Completed.ofCommand(commandTag, commitCounter).withTimestamp(timestamp);
   }

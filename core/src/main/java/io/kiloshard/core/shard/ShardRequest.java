@@ -276,6 +276,11 @@ public sealed interface ShardRequest {
      * Sent to a decision shard. Ends the transaction if it is still open there, then replies with
      * its {@link PartState}.
      */
-    RESOLVE
+    RESOLVE,
+    /**
+     * Rolls back a prepared part of a one-round commit if only its proxy knows that it is prepared.
+     * Otherwise it acts as RESOLVE.
+     */
+    WITHDRAW
   }
 }

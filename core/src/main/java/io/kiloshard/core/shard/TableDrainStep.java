@@ -15,13 +15,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The first step, with {@link #HOLD_ALL}, holds the transactions that have not used the table on
  * the shard. Once all shards have it, the second admits those that began by {@code maxStartMillis},
  * and waits for their end.
+ *
+ * @param deadlockCount the statement's earlier attempts, each of which extends that wait
  */
-public record TableDrainStep(List<TableName> tables, long maxStartMillis) {
+public record TableDrainStep(List<TableName> tables, long maxStartMillis, int deadlockCount) {
   public static final long HOLD_ALL = 0;
 
   public ShardCall createCall() {
     return ShardCall.ofText(
-            ShardStatement.Access.DDL, "SELECT $1::pg_catalog.int8", Long.toString(maxStartMillis))
+            ShardStatement.Access.DDL,
+            "SELECT $1::pg_catalog.int8, $2::pg_catalog.int4",
+            Long.toString(maxStartMillis),
+            Integer.toString(deadlockCount))
         .withWriteScope(WriteScope.EMPTY)
         .withEffects(new Effects(tables, List.of(), Set.of(Effects.Flag.DRAINS_TABLE)));
   }
@@ -32,7 +37,16 @@ public record TableDrainStep(List<TableName> tables, long maxStartMillis) {
     return call.statement().isBookkeeping() && effects.hasFlag(Effects.Flag.DRAINS_TABLE)
         ? new TableDrainStep(
             Objects.requireNonNull(effects.readTables()),
-            Long.parseLong(new String(call.parameters().values()[0], StandardCharsets.UTF_8)))
+            parseArgument(call, 0),
+            (int) parseArgument(call, 1))
         : null;
+  }
+
+  /** A proxy of an earlier release sends only the first. */
+  private static long parseArgument(ShardCall call, int index) {
+    byte[][] values = call.parameters().values();
+    return index < values.length
+        ? Long.parseLong(new String(values[index], StandardCharsets.UTF_8))
+        : 0;
   }
 }

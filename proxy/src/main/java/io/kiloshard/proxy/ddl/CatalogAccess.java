@@ -145,11 +145,17 @@ record CatalogAccess(ShardGateway gateway) {
   /** See {@link TableDrainStep}. */
   CompletableFuture<?> drainTables(List<Integer> shardIds, List<TableName> tables) {
     return gateway
-        .executeOnShards(shardIds, new TableDrainStep(tables, TableDrainStep.HOLD_ALL).createCall())
+        .executeOnShards(
+            shardIds,
+            new TableDrainStep(tables, TableDrainStep.HOLD_ALL, gateway.getDeadlockCount())
+                .createCall())
         .thenCompose(
             _ ->
                 gateway.executeOnShards(
-                    shardIds, new TableDrainStep(tables, System.currentTimeMillis()).createCall()));
+                    shardIds,
+                    new TableDrainStep(
+                            tables, System.currentTimeMillis(), gateway.getDeadlockCount())
+                        .createCall()));
   }
 
   /** Returns each owner's part of {@code buckets}, which cannot move until the transaction ends. */

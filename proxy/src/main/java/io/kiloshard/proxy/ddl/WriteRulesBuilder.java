@@ -12,12 +12,14 @@ import io.kiloshard.sql.ddl.RoutineAnalyzer;
 import io.kiloshard.sql.ddl.RoutineBody;
 import io.kiloshard.sql.ddl.RoutineDefinition;
 import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Token;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Derives the {@link WriteRules} of tables from a shard's schema. */
@@ -81,7 +83,14 @@ record WriteRulesBuilder(ShardSchema schema, RoutineAnalyzer analyzer) {
                     token -> token.is("when") || token.is("referencing") || token.is("constraint"))
             && function
                 .filter(definition -> analyzer.isRecomputation(definition, table))
-                .isPresent());
+                .isPresent(),
+        isDeferrable(trigger) ? trigger.name() : null);
+  }
+
+  private static boolean isDeferrable(Relation.Trigger trigger) {
+    List<Token> tokens = Lexer.tokenize(trigger.definition());
+    return IntStream.range(1, tokens.size())
+        .anyMatch(index -> tokens.get(index).is("deferrable") && !tokens.get(index - 1).is("not"));
   }
 
   private static List<WriteRules.Check> listKeyChecks(Table table, Relation relation) {

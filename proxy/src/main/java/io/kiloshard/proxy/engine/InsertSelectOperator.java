@@ -97,6 +97,10 @@ final class InsertSelectOperator implements Operator {
             .withHint("Run the statement for smaller ranges of rows.");
       }
       WriteReach.checkInsertInParts(context.getGateway().getCatalog(), chunks.table());
+      if (!chunks.table().globalUniqueKeys().isEmpty()) {
+        // A later chunk skips an existing key without a lock only if all chunks can be undone.
+        context.getGateway().makeWritesUndoable();
+      }
       return insertPendingRows()
           .exceptionally(
               failure -> {

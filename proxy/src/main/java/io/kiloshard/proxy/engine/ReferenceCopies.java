@@ -17,11 +17,6 @@ import java.util.function.Function;
 public final class ReferenceCopies {
   private ReferenceCopies() {}
 
-  /** Excludes other writers from every copy, but not readers. */
-  public static CompletableFuture<?> lockCopies(ShardGateway gateway, Table table) {
-    return lockCopies(gateway, table, "SHARE ROW EXCLUSIVE");
-  }
-
   /** All lockers queue on the first shard, so the other copies can be locked in parallel. */
   static CompletableFuture<?> lockCopies(ShardGateway gateway, Table table, String mode) {
     return lockCopies(gateway, gateway, table, mode);
@@ -47,7 +42,8 @@ public final class ReferenceCopies {
    * @param copies has the settings of the later calls to the other shards than the home shard,
    *     because a change within a transaction discards its backend's plans
    */
-  static CompletableFuture<?> lockMembership(ShardGateway home, ShardGateway copies, Table table) {
+  public static CompletableFuture<?> lockMembership(
+      ShardGateway home, ShardGateway copies, Table table) {
     return lockCopies(home, copies, table, "ROW EXCLUSIVE");
   }
 

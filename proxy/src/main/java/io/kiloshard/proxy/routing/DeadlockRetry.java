@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.Futures;
@@ -36,16 +37,14 @@ public final class DeadlockRetry {
     this.attempt = attempt;
     transaction = gateway.getTransaction();
     maxAttemptCount = gateway.hasWritten() ? MAX_ATTEMPT_COUNT_WITH_LOCKS : MAX_ATTEMPT_COUNT;
-    savepointIndex = transaction == null ? 0 : transaction.createSavepoint();
+    savepointIndex = transaction == null ? 0 : transaction.createStatementSavepoint();
   }
 
   /** Each {@code attempt} must run atomically on {@code gateway}. */
   public static CompletableFuture<Result> runAttempts(
       ShardGateway gateway, Supplier<CompletableFuture<Result>> attempt) {
-    // A savepoint cannot precede the snapshot of a REPEATABLE READ transaction.
-    return gateway instanceof RoutingGateway routing
-            && !gateway.hasSingleSnapshot()
-            && gateway.getCatalog().shardIds().size() > 1
+
+    return gateway instanceof RoutingGateway routing && gateway.getCatalog().shardIds().size() > 1
         ? new DeadlockRetry(routing, attempt).runAll()
         : attempt.get();
   }
@@ -60,6 +59,9 @@ public final class DeadlockRetry {
   }
 
   private CompletableFuture<Result> runAttempt(int number) {
+    // A longer drain would only delay the error of a cycle through an earlier lock.
+    gateway.getSession().getStatement().deadlockCount =
+        maxAttemptCount == MAX_ATTEMPT_COUNT ? number - 1 : 0;
     return Futures.callSafely(attempt)
         .exceptionallyCompose(
             failure ->
@@ -70,7 +72,20 @@ public final class DeadlockRetry {
                         .thenCompose(
                             _ -> gateway.getClient().scheduleDelay(BACKOFF_MILLIS * number))
                         .thenCompose(_ -> runAttempt(number + 1))
-                    : failedFuture(failure));
+                    : releaseAfterFailure(failure));
+  }
+
+  /**
+   * The statement runs again after a stale catalog, and must then find no savepoint of this run.
+   */
+  private CompletableFuture<Result> releaseAfterFailure(Throwable failure) {
+    if (transaction == null || !(SqlException.from(failure) instanceof StaleCatalogException)) {
+      return failedFuture(failure);
+    }
+    return undoAttempt()
+        .thenCompose(_ -> transaction.releaseSavepoint(savepointIndex))
+        .handle((_, _) -> true)
+        .thenCompose(_ -> failedFuture(failure));
   }
 
   /** An implicit transaction has rolled back by itself. */

@@ -11,12 +11,14 @@ import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.RetryState;
 import io.kiloshard.proxy.transport.ShardTransport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Commits one transaction on the shards that it wrote. It stores nothing. */
@@ -24,6 +26,9 @@ public final class CommitCoordinator {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long RETRY_TIMEOUT_MILLIS =
       TimeUnit.NANOSECONDS.toMillis(RetryState.TIMEOUT_NANOS);
+
+  private static final long REDELIVERY_DELAY_MILLIS = 1000;
+  private static final int MAX_REDELIVERY_COUNT = 600;
 
   private final ShardTransport transport;
   private final TransactionId transactionId;
@@ -45,8 +50,9 @@ public final class CommitCoordinator {
   }
 
   /**
-   * Succeeds once every part has committed, so that no shard needs another to recover it. It fails
-   * with class 08 if any part may have committed, and with another class only if none ever will.
+   * Succeeds once every part has committed, so that no shard needs another to recover it. After a
+   * timeout, a part on an unavailable shard may still be prepared behind its fence. It fails with
+   * class 08 if any part may have committed, and with another class only if none ever will.
    */
   public CompletableFuture<Void> commit() {
     if (preparedShardIds.isEmpty()) {
@@ -102,7 +108,7 @@ public final class CommitCoordinator {
     return commitPreparedShards();
   }
 
-  /** A part whose reply was lost may be prepared, so only a refusal allows a rollback. */
+  /** A part whose reply was lost may be prepared, so that alone allows no rollback. */
   private CompletableFuture<Void> finishOneRound(List<ShardReply> replies) {
     boolean isComplete = true;
     for (ShardReply reply : replies) {
@@ -113,10 +119,26 @@ public final class CommitCoordinator {
       }
     }
     if (!isComplete) {
-      return resolveOneRound();
+      return withdrawParts(listShardsWithoutReply(replies));
     }
     recordPreparedParts(replies);
     return commitPreparedShards();
+  }
+
+  /**
+   * One withdrawn part is enough, because no shard commits before it knows that all are prepared.
+   */
+  private CompletableFuture<Void> withdrawParts(List<Integer> silentShardIds) {
+    var shardIds = new ArrayList<>(preparedShardIds);
+    shardIds.removeAll(silentShardIds);
+    return Futures.mapConcurrently(shardIds, shardId -> sendStep(shardId, Step.WITHDRAW))
+        .thenCompose(
+            replies ->
+                replies.stream()
+                    .filter(PartState::isWithdrawal)
+                    .findFirst()
+                    .map(this::abortTransaction)
+                    .orElseGet(this::resolveOneRound));
   }
 
   private CompletableFuture<Void> resolveOneRound() {
@@ -163,8 +185,32 @@ public final class CommitCoordinator {
     return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED))
         .thenAccept(
             replies -> {
-              if (!replies.stream().allMatch(Completed.class::isInstance)) {
+              List<Integer> missingShardIds = listShardsWithoutReply(replies);
+              missingShardIds.forEach(shardId -> redeliverCommit(shardId, MAX_REDELIVERY_COUNT));
+              // Only a committed part is evidence that another shard's old disk lacks a PREPARE.
+              if (missingShardIds.size() == plan.tablesByShard().size()
+                  || plan.changesCatalog() && !missingShardIds.isEmpty()) {
                 throw createUnknownOutcomeError();
+              }
+            });
+  }
+
+  private List<Integer> listShardsWithoutReply(List<ShardReply> replies) {
+    return IntStream.range(0, replies.size())
+        .filter(index -> !(replies.get(index) instanceof Completed))
+        .mapToObj(preparedShardIds::get)
+        .toList();
+  }
+
+  /** Lets a shard that returns finish its part, even if the other shards are down by then. */
+  private void redeliverCommit(int shardId, int remainingCount) {
+    transport
+        .scheduleDelay(REDELIVERY_DELAY_MILLIS)
+        .thenCompose(_ -> sendStep(shardId, Step.COMMIT_PREPARED))
+        .thenAccept(
+            reply -> {
+              if (!(reply instanceof Completed) && remainingCount > 1) {
+                redeliverCommit(shardId, remainingCount - 1);
               }
             });
   }

@@ -17,13 +17,22 @@ import java.util.SequencedMap;
  * @param tablesByShard the tables that it wrote on each shard
  * @param decisionShardIds one of those shards, or all of them for a one-round commit
  * @param bucketsByShard the buckets that it wrote on each shard. Without an entry they are unknown
+ * @param changesCatalog whether it has DDL, which no fence covers
  */
 public record CommitPlan(
     SequencedMap<Integer, TableSet> tablesByShard,
     List<Integer> decisionShardIds,
-    Map<Integer, BucketSet> bucketsByShard) {
+    Map<Integer, BucketSet> bucketsByShard,
+    boolean changesCatalog) {
   /** Bounds the name of a prepared transaction, and the shards that its recovery needs. */
   private static final int MAX_ONE_ROUND_SHARD_COUNT = 8;
+
+  public CommitPlan(
+      SequencedMap<Integer, TableSet> tablesByShard,
+      List<Integer> decisionShardIds,
+      Map<Integer, BucketSet> bucketsByShard) {
+    this(tablesByShard, decisionShardIds, bucketsByShard, false);
+  }
 
   /**
    * One round is faster by a flush. A decision shard needs less CPU time, and releases its own
@@ -43,7 +52,8 @@ public record CommitPlan(
     return new CommitPlan(
         tablesByShard,
         isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId),
-        bucketsByShard);
+        bucketsByShard,
+        participants.stream().anyMatch(participant -> participant.changesCatalog));
   }
 
   /** Only a decision shard can commit reservations in a group, without locking their rows. */

@@ -20,6 +20,7 @@ final class Participant {
   boolean begun;
   boolean written;
   boolean hasWrittenInReadWriteMode;
+  boolean changesCatalog;
 
   /** A part in read-only mode cannot store a decision. */
   boolean mayBeReadOnly;
@@ -47,6 +48,9 @@ final class Participant {
 
   /** Returns {@code write}. One without buckets, as of a reference table, can reach any. */
   ShardRequest recordBuckets(ShardRequest write) {
+    changesCatalog |=
+        write instanceof ShardRequest.Execute execute
+            && execute.call().statement().access().changesCatalog();
     writtenBuckets =
         write instanceof ShardRequest.Execute execute
                 && !execute.buckets().isEmpty()

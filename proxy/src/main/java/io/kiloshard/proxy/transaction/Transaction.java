@@ -49,6 +49,7 @@ public final class Transaction {
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private int createdSavepointCount;
+  private int statementSavepointIndex = -1;
 
   private final EarlyClaims earlyClaims = new EarlyClaims();
 
@@ -235,7 +236,7 @@ public final class Transaction {
         : Futures.callSafely(
                 () ->
                     Futures.discardValue(
-                        current.admitStatement(shardId, statement, !savepoints.isEmpty())))
+                        current.admitStatement(shardId, statement, hasLastingSavepoint())))
             .thenCompose(
                 _ -> enqueueRequest(shardId, statement, writes, currentSettings, requestFactory));
   }
@@ -402,6 +403,17 @@ public final class Transaction {
   public int createSavepoint() {
     savepoints.add(new Savepoint(createdSavepointCount, stagedCatalog, changeCount));
     return createdSavepointCount++;
+  }
+
+  /** As {@link #createSavepoint}, for one that is released before the next statement. */
+  public int createStatementSavepoint() {
+    statementSavepointIndex = createSavepoint();
+    return statementSavepointIndex;
+  }
+
+  private boolean hasLastingSavepoint() {
+    return savepoints.stream()
+        .anyMatch(savepoint -> savepoint.creationIndex() != statementSavepointIndex);
   }
 
   public CompletableFuture<Void> releaseSavepoint(int creationIndex) {

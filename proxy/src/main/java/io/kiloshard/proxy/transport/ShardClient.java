@@ -432,7 +432,8 @@ public final class ShardClient implements ShardTransport {
           true;
       case ShardRequest.End end ->
           switch (end.step()) {
-            case LOCK_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK -> true;
+            case LOCK_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK, WITHDRAW ->
+                true;
             // Prepared transactions and decisions survive a change of primary.
             case COMMIT_PREPARED, ROLLBACK_PREPARED, RESOLVE -> false;
           };

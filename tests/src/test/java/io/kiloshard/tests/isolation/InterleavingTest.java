@@ -8,6 +8,7 @@ import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -247,6 +250,37 @@ class InterleavingTest {
     assertThat(queryLong(other, "SELECT count(DISTINCT balance) FROM accounts")).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"LOCK accounts IN ROW SHARE MODE", "SELECT FROM accounts", "RESET lock_timeout"})
+  void tableLockUnderRepeatableReadWaitsForAnOpenTransaction(String firstSql) throws Exception {
+    executeSql(rival, "BEGIN ISOLATION LEVEL REPEATABLE READ", firstSql);
+    checkTableLockWaits("LOCK savings IN EXCLUSIVE MODE");
+
+    // LOCK takes no snapshot.
+    assertThat(queryLong(rival, "SELECT sum(balance) FROM savings"))
+        .isEqualTo(firstSql.startsWith("SELECT") ? 0 : 2);
+  }
+
+  /** The transactions overlap, and last longer than a first drain and the detection of a cycle. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void schemaChangePassesSteadyLongTransactions(String template) throws Exception {
+    var startCount = new AtomicInteger();
+    bank.runBeside(
+        connection -> {
+          int index = startCount.getAndIncrement();
+          Thread.sleep(index < 4 ? 400L * index : 0);
+          executeSql(connection, "BEGIN", "INSERT INTO users (id) VALUES (%d)".formatted(firstKey));
+          Thread.sleep(1600);
+          executeSql(
+              connection, "INSERT INTO users (id) VALUES (%d)".formatted(secondKey), "COMMIT");
+        },
+        1,
+        connection ->
+            executeSql(connection, template.formatted("ALTER TABLE users ADD note text")));
+  }
+
   @Test
   void autocommitSchemaChangeWaitsForAnOpenTransaction() throws Exception {
     checkTableLockWaits("TRUNCATE savings");
@@ -260,6 +294,40 @@ class InterleavingTest {
     Thread.sleep(200);
 
     assertBothSucceed(Bank.formatUpdate("savings", firstKey, 1), waiter);
+  }
+
+  @Test
+  void referenceWriteOutlastsUnrelatedSchemaChanges() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE rates (id int PRIMARY KEY, rate int) WITH (reference = true)",
+        "INSERT INTO rates SELECT generate_series(0, 99), 0");
+    bank.runBeside(
+        connection ->
+            executeSql(
+                connection,
+                "BEGIN",
+                "UPDATE rates SET rate = rate + 1 WHERE id = "
+                    + ThreadLocalRandom.current().nextInt(100),
+                "COMMIT"),
+        15,
+        connection -> executeSql(connection, "COMMENT ON TABLE savings IS 'changed'"));
+  }
+
+  @Test
+  void copiesIntoAReferenceTableLockOnlyTheirRows() throws Exception {
+    executeSql(holder, "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)");
+    executeSql(holder, "BEGIN", "INSERT INTO rates VALUES (1)");
+    executeSql(rival, "BEGIN", "SET LOCAL lock_timeout = '5s'", "INSERT INTO rates VALUES (2)");
+    Sql.copyText(rival, "COPY rates FROM STDIN", "3\n");
+    Sql.copyText(holder, "COPY rates FROM STDIN", "4\n");
+    Future<String> duplicate = startWaitingStatement(other, "INSERT INTO rates VALUES (3)");
+    executeSql(holder, "COMMIT");
+    executeSql(rival, "COMMIT");
+
+    assertThat(duplicate.get()).isEqualTo("23505");
+    assertThat(cluster.queryShards("SELECT count(*) FROM %s.rates".formatted(holder.getSchema())))
+        .containsOnly(List.of("4"));
   }
 
   @Test
@@ -345,13 +413,16 @@ class InterleavingTest {
     assertThat(queryLong(other, "SELECT count(*) FROM savings WHERE visits = 7")).isOne();
   }
 
-  @Test
-  void skippedInsertOfAQueryLocksNoRow() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO users (id, email) SELECT id, 'a' FROM savings ON CONFLICT DO NOTHING",
+        "INSERT INTO users (id, email) SELECT n, CASE n WHEN 8001 THEN 'a' END FROM generate_series(1, 8001) n ON CONFLICT DO NOTHING",
+        "WITH visit AS (UPDATE savings SET visits = 1) INSERT INTO users (id, email) VALUES (7, 'a') ON CONFLICT DO NOTHING"
+      })
+  void skippedInsertOfAQueryLocksNoRow(String sql) throws SQLException {
     executeSql(holder, formatInsert(firstKey, "a"));
-    executeSql(
-        holder,
-        "BEGIN",
-        "INSERT INTO users (id, email) SELECT id, 'a' FROM savings ON CONFLICT DO NOTHING");
+    executeSql(holder, "BEGIN", sql);
 
     assertThat(queryRows(rival, "SELECT FROM users FOR UPDATE SKIP LOCKED")).hasSize(1);
   }
@@ -369,7 +440,6 @@ class InterleavingTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-deferred-trigger-fails-commit.md")
   void deferredTriggerMayInsertAChildBeforeItsParent() throws SQLException {
     executeSql(
         holder,

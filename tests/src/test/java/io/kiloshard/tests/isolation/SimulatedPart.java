@@ -84,7 +84,8 @@ final class SimulatedPart extends TransactionPart {
   }
 
   @Override
-  protected CompletableFuture<ShardReply> sendRollbackPrepared(PreparedName name) {
+  protected CompletableFuture<ShardReply> sendRollbackPrepared(
+      PreparedName name, boolean isWithdrawal) {
     return runCommand("ROLLBACK PREPARED", () -> disk.prepared.remove(id));
   }
 

@@ -43,7 +43,7 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   SimulatedRecovery(SimulatedAgent agent) {
     this.agent = agent;
     simulation = agent.simulation;
-    resolver = new OrphanResolver(this, this, task -> agent.scheduleTask(task, 0));
+    resolver = new OrphanResolver(agent.shardId, this, this, task -> agent.scheduleTask(task, 0));
   }
 
   void resolveOrphans() {

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +128,41 @@ class InterruptedCommitTest {
     assertThat(countHeldRowsAfterRecovery()).isEqualTo(expectedCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgesDecidedCommitAndFinishesItWhenTheShardReturns(boolean isOneRound)
+      throws SQLException {
+    commitWithOutage(Step.COMMIT_PREPARED, isOneRound, /* changesCatalog= */ false).join();
+
+    assertThat(countHeldRows()).isEqualTo(ROW_COUNT);
+    resumed.complete(null);
+    assertThat(countHeldRowsAfterRecovery()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void acknowledgesNoSchemaChangeThatAShardHasNotCommitted() throws SQLException {
+    assertThat(
+            getSqlState(commitWithOutage(Step.COMMIT_PREPARED, false, /* changesCatalog= */ true)))
+        .isEqualTo(SqlState.OUTCOME_UNKNOWN);
+
+    resumed.complete(null);
+    assertThat(countHeldRowsAfterRecovery()).isEqualTo(ROW_COUNT);
+  }
+
+  /** The last shard prepares too, so recovery alone would commit. */
+  @Test
+  void withdrawsPreparedPartsWhenAShardFallsSilent() throws SQLException {
+    assertThat(getSqlState(commitWithOutage(Step.PREPARE, /* isOneRound= */ true, false)))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+
+    assertThat(cluster.queryShards("SELECT gid FROM pg_prepared_xacts")).hasSizeLessThan(2);
+    assertThat(countHeldRowsAfterRecovery()).isZero();
+  }
+
+  private static String getSqlState(CompletableFuture<Void> commit) {
+    return commit.handle((_, failure) -> SqlException.from(failure).getSqlState()).join();
+  }
+
   /** An agent gives the schema change of a responsive proxy 60 s to prepare. */
   @Test
   void rollsBackPreparedSchemaChangeOfPausedProxy() throws SQLException {
@@ -204,21 +240,37 @@ class InterruptedCommitTest {
    * PREPARE is held only for the last shard.
    */
   private CompletableFuture<Void> commitUntil(Step step, boolean isOneRound) {
+    CompletableFuture<Void> commit =
+        startCommit(shardId -> new PausingTransport(step, shardId), isOneRound, false);
+    CompletableFuture.anyOf(paused, commit).join();
+    return commit;
+  }
+
+  /**
+   * The last shard is unreachable for the coordinator from {@code step} on, until it is resumed.
+   */
+  private CompletableFuture<Void> commitWithOutage(
+      Step step, boolean isOneRound, boolean changesCatalog) {
+    return startCommit(shardId -> new OutageTransport(step, shardId), isOneRound, changesCatalog);
+  }
+
+  private CompletableFuture<Void> startCommit(
+      IntFunction<ShardTransport> transportFactory, boolean isOneRound, boolean changesCatalog) {
     var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
     updateAllShards(id, Effects.UNKNOWN);
     List<Integer> shardIds = client.getView().getCatalog().shardIds();
     var tablesByShard = new LinkedHashMap<Integer, TableSet>();
     shardIds.forEach(shardId -> tablesByShard.put(shardId, TableSet.ALL));
-    var commit =
-        runOnLoop(
-            new CommitCoordinator(
-                    new PausingTransport(step, shardIds.getLast()),
-                    id,
-                    new CommitPlan(
-                        tablesByShard, isOneRound ? shardIds : shardIds.subList(0, 1), Map.of()))
-                ::commit);
-    CompletableFuture.anyOf(paused, commit).join();
-    return commit;
+    return runOnLoop(
+        new CommitCoordinator(
+                transportFactory.apply(shardIds.getLast()),
+                id,
+                new CommitPlan(
+                    tablesByShard,
+                    isOneRound ? shardIds : shardIds.subList(0, 1),
+                    Map.of(),
+                    changesCatalog))
+            ::commit);
   }
 
   /** The update waits for the row locks of every unfinished part. */
@@ -238,6 +290,42 @@ class InterruptedCommitTest {
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> task) {
     return CompletableFuture.supplyAsync(task, group).thenCompose(future -> future);
+  }
+
+  /** Its timeouts pass 20 times as fast. A PREPARE arrives, and only its reply is lost. */
+  private final class OutageTransport implements ShardTransport {
+    private final Step firstStep;
+    private final int lastShardId;
+    private boolean isDown;
+
+    OutageTransport(Step firstStep, int lastShardId) {
+      this.firstStep = firstStep;
+      this.lastShardId = lastShardId;
+    }
+
+    @Override
+    public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
+      Step step = ((ShardRequest.End) request).step();
+      isDown |= step == firstStep;
+      if (!isDown || resumed.isDone() || request.shardId() != lastShardId) {
+        return client.sendRequest(request);
+      }
+      return (step == Step.PREPARE ? client.sendRequest(request) : CompletableFuture.allOf())
+          .thenApply(
+              _ ->
+                  new ShardReply.Failed(
+                      new SqlException(SqlState.OUTCOME_UNKNOWN, "connection lost")));
+    }
+
+    @Override
+    public CompletableFuture<Void> scheduleDelay(long delayMillis) {
+      return client.scheduleDelay(delayMillis / 20);
+    }
+
+    @Override
+    public long getNanos() {
+      return client.getNanos();
+    }
   }
 
   private final class PausingTransport implements ShardTransport {

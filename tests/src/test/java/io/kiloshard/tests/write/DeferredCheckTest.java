@@ -96,6 +96,24 @@ class DeferredCheckTest {
   }
 
   @Test
+  void cancelRequestEndsTheWaitBesideATriggerThatWrites() throws SQLException {
+    executeSql(
+        holder,
+        "ROLLBACK",
+        """
+        CREATE FUNCTION deferred_touch() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN DELETE FROM deferred_accounts WHERE id = NEW.id AND balance < 0; RETURN NULL; END'""",
+        "CREATE TRIGGER touch AFTER INSERT ON deferred_entries FOR EACH ROW EXECUTE FUNCTION deferred_touch()",
+        "BEGIN",
+        "SELECT FROM deferred_accounts WHERE id = 1 FOR UPDATE");
+    try {
+      cancelRequestEndsTheWait("BEGIN; INSERT INTO deferred_entries VALUES (1); COMMIT");
+    } finally {
+      executeSql(holder, "ROLLBACK", "DROP FUNCTION deferred_touch CASCADE");
+    }
+  }
+
+  @Test
   void readOnlyTransactionHasNothingToCheck() throws SQLException {
     executeSql(writer, "BEGIN READ ONLY", "LOCK deferred_entries IN ACCESS SHARE MODE");
 

@@ -29,7 +29,6 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
@@ -109,9 +108,7 @@ final class CopyDistributor {
       ShardCall call = createCall(batch, values, rowIndexes, _ -> Buckets.HOME_BUCKET);
       CompletableFuture<Result> result =
           table.kind() == Table.Kind.REFERENCE
-              ? gateway
-                  .executeOnShards(gateway.getCatalog().shardIds(), call)
-                  .thenApply(List::getFirst)
+              ? loadCopies(gateway, call)
               : gateway.execute(Buckets.HOME_BUCKET, call);
       return result
           .thenApply(Result::getAffectedRowCount)
@@ -130,6 +127,23 @@ final class CopyDistributor {
             gateway.splitByShard(rows.getBuckets()),
             part -> sendPart(batch, values, rows, buckets, part))
         .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+  }
+
+  /** As with any write of a reference table, the home copy orders the writers of one key. */
+  private static CompletableFuture<Result> loadCopies(ShardGateway gateway, ShardCall call) {
+    return gateway
+        .scatterCall(BucketSet.of(Buckets.HOME_BUCKET), _ -> call)
+        .thenCompose(
+            replies -> {
+              int homeShardId = replies.getFirst().shardId();
+              return gateway
+                  .executeOnShards(
+                      gateway.getCatalog().shardIds().stream()
+                          .filter(shardId -> shardId != homeShardId)
+                          .toList(),
+                      call)
+                  .thenApply(_ -> replies.getFirst().result());
+            });
   }
 
   /** Each shard has its own scatter, which tells whose rows an error's line number counts. */

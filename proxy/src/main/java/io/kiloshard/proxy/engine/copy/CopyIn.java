@@ -64,7 +64,8 @@ record CopyIn(
                     _ ->
                         table.kind() == Table.Kind.REFERENCE
                             ? Futures.discardValue(
-                                ReferenceCopies.lockCopies(atomicContext.getGateway(), table))
+                                ReferenceCopies.lockMembership(
+                                    atomicContext.getGateway(), atomicContext.getGateway(), table))
                             : CompletableFuture.allOf())
                 .thenCompose(_ -> new Execution(this, atomicContext).loadInput()));
   }
