@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Locks the first rows of a scatter and no others. It reads candidates without locks, and then
@@ -26,11 +27,14 @@ final class LimitedLock {
 
   private static final int PREFIX_GROWTH_FACTOR = 4;
 
+  /** The leading candidates after a wait, and the leading ones of those that can have a new key. */
+  record NewestRows(RowBatch candidates, RowBatch successors) {}
+
   private final LongFunction<CompletableFuture<RowBatch>> candidateReader;
-  private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
+  private final @Nullable LongFunction<CompletableFuture<NewestRows>> newestReader;
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
   private final boolean skipsLockedRows;
-  private final boolean hasImmutableKeys;
+
   private final Set<ByteBuffer> seenCandidates = new HashSet<>();
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
@@ -43,22 +47,20 @@ final class LimitedLock {
    * Prepares to lock {@code rowCount} rows.
    *
    * @param candidateReader returns at most the given number of leading candidates
-   * @param unvalidatedReader does the same, and is not rejected by the commit that a lock has
-   *     waited for
+   * @param newestReader null if no key can change
    * @param rowLocker returns the complete results for those candidates that it could lock
    */
   LimitedLock(
       long rowCount,
       boolean skipsLockedRows,
-      boolean hasImmutableKeys,
       LongFunction<CompletableFuture<RowBatch>> candidateReader,
-      LongFunction<CompletableFuture<RowBatch>> unvalidatedReader,
+      @Nullable LongFunction<CompletableFuture<NewestRows>> newestReader,
       Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
     this.candidateReader = candidateReader;
-    this.unvalidatedReader = unvalidatedReader;
+    this.newestReader = newestReader;
     this.rowLocker = rowLocker;
     this.skipsLockedRows = skipsLockedRows;
-    this.hasImmutableKeys = hasImmutableKeys;
+
     missingCount = rowCount;
     prefixLength = Math.min(rowCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
   }
@@ -114,24 +116,27 @@ final class LimitedLock {
                   .forEach(lockedResults::add);
               missingCount -= lockedCount;
               mayHaveMoreCandidates |= lockedCount < count && skipsLockedRows;
-              return lockedCount < count && !skipsLockedRows && !hasImmutableKeys
-                  ? addChangedKeys(BucketSet.of(listBuckets(candidates)))
+              return lockedCount < count && !skipsLockedRows && newestReader != null
+                  ? addChangedKeys(newestReader, BucketSet.of(listBuckets(candidates)))
                   : CompletableFuture.allOf();
             });
   }
 
   /**
-   * A missing row may still match under a new key, and precede the pending ones. It stays in its
-   * bucket, so the new rows of other buckets were committed after the statement began.
+   * A missing row may still match under a new key, and precede the pending ones. It is then a
+   * successor in the same bucket. All other new rows were committed after the statement began.
    */
-  private CompletableFuture<Void> addChangedKeys(BucketSet buckets) {
+  private CompletableFuture<Void> addChangedKeys(
+      LongFunction<CompletableFuture<NewestRows>> reader, BucketSet buckets) {
     Set<ByteBuffer> pending = Set.copyOf(listCandidates(pendingCandidates));
     long length =
         seenCandidates.size() + Math.min(missingCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
-    return unvalidatedReader
+    return reader
         .apply(length)
         .thenAccept(
-            rows -> {
+            newest -> {
+              RowBatch rows = newest.candidates();
+              Set<ByteBuffer> successors = Set.copyOf(listCandidates(newest.successors()));
               List<ByteBuffer> found = listCandidates(rows);
               int[] foundBuckets = listBuckets(rows);
               seenCandidates.removeAll(pending);
@@ -139,7 +144,8 @@ final class LimitedLock {
               for (int index = 0; index < found.size(); index++) {
                 ByteBuffer row = found.get(index);
                 if ((pending.contains(row)
-                        || buckets.contains(foundBuckets[index])
+                        || successors.contains(row)
+                            && buckets.contains(foundBuckets[index])
                             && isInKnownRange(found, index, pending))
                     && seenCandidates.add(row)) {
                   kept.appendRow(rows.data(), row.position());

@@ -9,6 +9,7 @@ import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.LimitClause;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LockRowsNode}. */
 record LockRowsOperator(
@@ -17,7 +18,7 @@ record LockRowsOperator(
     ScatterOperator locker,
     LimitClause range,
     boolean skipsLockedRows,
-    boolean hasImmutableKeys,
+    @Nullable ScatterOperator successorRows,
     IntermediateMemory memory)
     implements Operator {
   @Override
@@ -34,14 +35,10 @@ record LockRowsOperator(
             new LimitedLock(
                     rows.getEnd(),
                     skipsLockedRows,
-                    hasImmutableKeys,
-                    count -> readCandidates(results, results.getContext(), count),
-                    count ->
-                        readCandidates(
-                            results,
-                            SubstatementContext.createContext(
-                                context, results.getContext().getGateway().withoutValidation()),
-                            count),
+                    count -> readRows(candidateRows, results, results.getContext(), count),
+                    successorRows == null
+                        ? null
+                        : count -> readAgain(successorRows, results, count),
                     batch -> lockCandidates(results, batch))
                 .lockRows()
                 .thenCompose(locked -> locker.mergeResults(locked, rows)));
@@ -57,9 +54,22 @@ record LockRowsOperator(
         locker.explain(context, candidates.bindUnknownRows(parameters)));
   }
 
-  private CompletableFuture<RowBatch> readCandidates(
-      IntermediateResults results, QueryContext context, long rowCount) {
-    return candidateRows
+  /** The commit for which the lock has waited would reject a validated read. */
+  private CompletableFuture<LimitedLock.NewestRows> readAgain(
+      ScatterOperator successors, IntermediateResults results, long rowCount) {
+    QueryContext context =
+        SubstatementContext.createContext(
+            results.getContext(), results.getContext().getGateway().withoutValidation());
+    return readRows(candidateRows, results, context, rowCount)
+        .thenCompose(
+            rows ->
+                readRows(successors, results, context, rowCount)
+                    .thenApply(locked -> new LimitedLock.NewestRows(rows, locked)));
+  }
+
+  private CompletableFuture<RowBatch> readRows(
+      ScatterOperator source, IntermediateResults results, QueryContext context, long rowCount) {
+    return source
         .readRange(
             context,
             results.getParameters().withResultFormats(candidates.getResultFormats()),

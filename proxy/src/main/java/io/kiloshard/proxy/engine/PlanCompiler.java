@@ -89,7 +89,7 @@ final class PlanCompiler {
               compileRowSource(node.locker()),
               node.range(),
               node.skipsLockedRows(),
-              node.hasImmutableKeys(),
+              node.successors() == null ? null : compileRowSource(node.successors()),
               memory);
       case LockReferenceRowsNode node ->
           new LockReferenceRowsOperator(

@@ -107,7 +107,7 @@ final class PlanBuilder {
               item.nullsFirst()));
     }
     return scatter.withMerge(
-        new Merge(visibleCount, sortColumns, range, locking, lockCandidates, false));
+        new Merge(visibleCount, sortColumns, range, locking, lockCandidates, null));
   }
 
   Step concatenateRows(Step scatter) {

@@ -97,7 +97,7 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters, PlanningCo
           rows,
           merge.range(),
           Lexer.tokenize(merge.locking()).stream().anyMatch(token -> token.is("locked")),
-          merge.hasImmutableKeys());
+          merge.successors() == null ? null : createRowSource(merge.successors(), null));
     }
     return merge.range().equals(LimitClause.ALL) ? rows : new LimitNode(rows, merge.range());
   }

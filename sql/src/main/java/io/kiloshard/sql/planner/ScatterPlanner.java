@@ -155,8 +155,12 @@ final class ScatterPlanner {
       return null;
     }
     String locking = query.locking() == null ? "" : query.locking().getText(planner.getSql());
+    boolean locksCandidates = !locking.isEmpty() && range.hasLimit();
+    Step successors = locksCandidates ? planSuccessors(range) : null;
     Intermediate candidates =
-        locking.isEmpty() || !range.hasLimit() ? null : planLockCandidates(range);
+        locksCandidates
+            ? builder.allocateParameters(Binding.Role.CANDIDATES, planLockCandidates(range, ""))
+            : null;
     String condition =
         candidates == null
             ? ""
@@ -172,13 +176,26 @@ final class ScatterPlanner {
       return null;
     }
     planner.recordLocks(block, anchor);
-    if (candidates != null
-        && block.getSources().stream().allMatch(ScatterPlanner::hasImmutableKey)) {
-      merged = merged.withMerge(requireNonNull(merged.merge()).withImmutableKeys());
+    if (successors != null) {
+      merged = merged.withMerge(requireNonNull(merged.merge()).withSuccessors(successors));
     }
     return block.getSubtreeSources().size() == 1 && !block.hasTrait(Trait.AGGREGATED)
         ? merged.asLookupOf(anchor.tables().getFirst())
         : merged;
+  }
+
+  /** PostgreSQL keeps the lock on a row's newest version even if that fails the condition. */
+  private @Nullable Step planSuccessors(LimitClause range) {
+    String condition =
+        block.getSources().stream()
+            .filter(
+                source ->
+                    source.isLocked() && source.getTable() != null && !hasImmutableKey(source))
+            .map(
+                source ->
+                    "%1$s.xmax <> 0 AND %1$s.xmax <> %1$s.xmin".formatted(source.getQualifier()))
+            .collect(joining(" OR "));
+    return condition.isEmpty() ? null : planLockCandidates(range, '(' + condition + ')');
   }
 
   private static boolean hasImmutableKey(Source source) {
@@ -190,7 +207,7 @@ final class ScatterPlanner {
   }
 
   /** With the LIMIT on each shard, every shard would lock that many rows. */
-  private Intermediate planLockCandidates(LimitClause range) {
+  private Step planLockCandidates(LimitClause range, String condition) {
     Step scatter =
         planner.createScatter(
             anchor,
@@ -202,12 +219,13 @@ final class ScatterPlanner {
                                 block.getSortTerms().stream()
                                     .map(term -> writer.renderTerm(block, term)))
                             .collect(joining(", ")),
-                        renderInput(writer, requireNonNull(block.getSelect()))));
+                        renderInput(
+                            writer.withCondition(condition), requireNonNull(block.getSelect()))));
     Step merged = builder.mergeRows(scatter, query.orderBy(), range, "", null);
     if (merged == null || range.withTies()) {
       throw QueryPlanner.createLockError();
     }
-    return builder.allocateParameters(Binding.Role.CANDIDATES, merged);
+    return merged;
   }
 
   /** Returns the list of a row's bucket and the values that identify it within the bucket. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement that waits for a row runs once, and on the rows that matched when it began. */
 class WaitingWriteTest {
@@ -147,6 +148,47 @@ class WaitingWriteTest {
         holder, "INSERT INTO orders VALUES (%d, 1, 7, 0)".formatted(bank.getKey(2)), "COMMIT");
 
     query.get();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"merchant_id = 0, 2", "line = 5, 5"})
+  void limitedLockReturnsNoLaterRowOfTheSameShardKey(String change, String expectedLine)
+      throws Exception {
+    createOrders();
+    executeSql(
+        holder,
+        formatInsert(2, 7),
+        "BEGIN",
+        "UPDATE orders SET %s WHERE line = 1".formatted(change));
+    // The changed row keeps its position in the order.
+    String sql =
+        "SELECT line FROM orders WHERE merchant_id = 7 ORDER BY line % 4, id LIMIT 1 FOR UPDATE";
+    Future<?> query =
+        startWaiter(
+            connection ->
+                assertThat(queryRows(connection, sql)).containsExactly(List.of(expectedLine)));
+    executeSql(holder, formatInsert(4, 7), "COMMIT");
+
+    query.get();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-write-changes-later-rows.md",
+      withExceptions = AssertionError.class)
+  void queuedWriteByUniqueKeyKeepsAReinsertedRow() throws Exception {
+    String update = Bank.formatUpdate("savings", bank.getKey(0), 1);
+    executeSql(holder, "BEGIN", "DELETE FROM savings WHERE id = " + bank.getKey(0));
+    Future<?> head = startWaiter(connection -> executeSql(connection, update));
+    Future<?> queued = bank.startTask(0, connection -> executeSql(connection, update));
+    Polling.waitUntil(
+        "the statement is queued",
+        () -> cluster.getStatus().findValuesAsText("state").contains("waiting for a row"));
+    executeSql(holder, "INSERT INTO savings VALUES (%d, 0)".formatted(bank.getKey(0)), "COMMIT");
+    head.get();
+    queued.get();
+
+    assertThat(queryLong(holder, "SELECT sum(balance) FROM savings")).isZero();
   }
 
   @Test
