@@ -10,12 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -186,6 +189,44 @@ class LifecycleTest {
           .isEqualToIgnoringNewLines("shard-3");
       cluster.runCommand("shard", "remove", "shard-3");
       cluster.runCommand("shard", "remove", "shard-2");
+    }
+    assertThat(hasAllRows()).isTrue();
+  }
+
+  @Test
+  void attachesServerUnderAnyNameOnceItsRolesAndWalRetentionAreSuitable() throws Exception {
+    try (TestPostgres postgres =
+            TestPostgres.start(
+                "fsync = on", "max_prepared_transactions = 500", "max_connections = 500");
+        Connection server = postgres.openConnection()) {
+      executeSql(
+          server,
+          "CREATE ROLE reporter",
+          "SELECT pg_create_physical_replication_slot('operator_slot')");
+      ClusterConfig config = cluster.getConfig();
+      Path otherFile = cluster.getDirectory().resolve("other-user.yaml");
+      ConfigFile.writeConfig(
+          otherFile,
+          ClusterConfig.createLocal(
+              config.secret(),
+              cluster.getDirectory(),
+              List.of(
+                  cluster.getUser(), new UserConfig("reporter", "secret", AccessLevel.READ_ONLY)),
+              config.nodes()));
+      String command =
+          "shard add --no-rebalance --name=external --agent=agent-0 --attach=" + postgres.getUrl();
+      assertThat(
+              CommandResult.executeCommand((command + " --config=" + otherFile).split(" "))
+                  .errorOutput())
+          .contains("role reporter must not exist", "max_slot_wal_keep_size is -1");
+      executeSql(server, "SELECT pg_drop_replication_slot('operator_slot')");
+
+      cluster.runCommand(command.split(" "));
+
+      assertThat(Sql.queryString(server, "SHOW max_slot_wal_keep_size")).isEqualTo("8GB");
+      cluster.runCommand("bucket", "move", "5", "--to", "external");
+      assertThat(hasAllRows()).isTrue();
+      cluster.runCommand("shard", "remove", "external");
     }
     assertThat(hasAllRows()).isTrue();
   }
