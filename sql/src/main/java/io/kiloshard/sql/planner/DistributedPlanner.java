@@ -28,6 +28,7 @@ import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.plan.RetryInPlaceNode;
 import io.kiloshard.sql.planner.TableFetcher.Selectivity;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.rewrite.WhereClauses;
@@ -143,7 +144,23 @@ final class DistributedPlanner {
                         .createTree(plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
-    return needsTransaction(plans.getFirst()) ? new AtomicNode(root) : root;
+    if (needsTransaction(plans.getFirst())) {
+      return new AtomicNode(root);
+    }
+    return plans.getFirst().intermediates().isEmpty()
+            || Routing.analyzeRouting(analysis).access() != Access.READ
+        ? root
+        : new RetryInPlaceNode(
+            root,
+            retryContext ->
+                new DistributedPlanner(analysis, description, retryContext).planInPlace());
+  }
+
+  private PlanNode planInPlace() {
+    QueryPlanner planner = createPlanner(false);
+    planner.keepSubqueriesInPlace();
+    DistributedPlan plan = finishQuery(planner, planner.planOnOneShard(root), null);
+    return new PlanLowering(plan.parameterTypes(), new BitSet(), context).createTree(plan, null);
   }
 
   private static boolean needsTransaction(DistributedPlan plan) {
