@@ -22,11 +22,14 @@ and `clients/ordered_locks_deadlock`. The tests are in `InterleavingTest`.
 ## Costs
 
 - The transaction in such a cycle waits for its detection, about a second, and for the statement to end on the other shards. A table rewrite or an index build is then done twice.
-- The statement gets five attempts, and two if its transaction has earlier locks, through which the cycle may be real. A steady load of long transactions can outlast them.
+- The statement gets five attempts, and two if its transaction has earlier locks, through which the cycle may be real. A repeated statement drains its tables for up to 3.5 s, and holds new transactions for up to 4.25 s. Only a steady load of longer transactions, or one beside LOCK, which does not drain, can outlast the attempts.
 - DDL and LOCK in a transaction block run in a savepoint. LOCK takes one more round trip, and the newly draining statements two.
 - Upserts and sorted locks take a round trip for each shard, so a bulk upsert no longer uses its shards in parallel. This was not timed.
 
 ## What remains
 
-LOCK under REPEATABLE READ is not repeated, since a savepoint cannot precede the snapshot. A client that locks rows one by one in key order can deadlock with a statement that locks them in shard order.
-`sortedQueryLocksInKeyOrder` is expected to fail.
+A client that locks rows one by one in key order can deadlock with a statement that locks them in shard order. `sortedQueryLocksInKeyOrder` is expected to fail.
+Repeating that statement, as for DDL, would replace a retryable error by [a later snapshot](bug-write-changes-later-rows.md). Key order for queries alone would make them deadlock with upserts, which cannot return to a shard in a second statement.
+
+LOCK under REPEATABLE READ was at first not repeated, on the assumption that a savepoint cannot precede the snapshot. Only an open one cannot. The tests are `tableLockUnderRepeatableReadWaitsForAnOpenTransaction` and,
+for the longer drain, `schemaChangePassesSteadyLongTransactions`.

@@ -8,6 +8,10 @@ shard.
 **Cause.** `Transaction.checkConstraints` runs SET CONSTRAINTS ALL IMMEDIATE before PREPARE, which also makes the checks of the trigger's own writes immediate.
 593509b0 did that on some parts, and the fix of slow deferred checks does it on all.
 
-**Fix.** None yet. Setting only the triggers immediate first is untried.
+**Fix.** The catalog names the deferrable triggers that write. The agent makes those immediate first, while the checks of their writes are still deferred, and then all others.
 
-**Test.** `InterleavingTest.deferredTriggerMayInsertAChildBeforeItsParent`, expected to fail.
+**Rejected.** Leaving them to PREPARE keeps PostgreSQL's exact order, but brings back [the waits beside prepared parts](bug-deferred-check-inside-commit.md). Trying the immediate form in a savepoint first would run the triggers twice.
+
+**Difference.** On several shards, those triggers run before checks that were queued earlier, and one that fires another runs it at once. PostgreSQL has no command that fires deferred triggers as COMMIT does.
+
+**Test.** `InterleavingTest.deferredTriggerMayInsertAChildBeforeItsParent`.

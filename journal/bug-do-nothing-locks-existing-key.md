@@ -8,11 +8,10 @@
 
 **Fix.** `ExistingKeys` first reads the claims and their rows without locks, and a row that it finds reserves no key. The INSERT still runs on the holder's shard, which gives
 PostgreSQL's errors and its wait for a writer of that row. Testing only whether the row was inserted is not enough: if the holder has changed its key, the row can be skipped or fail
-because of the holder's *other* keys. So the holder is read again, and the statement is undone and repeated if it is gone or the INSERT has failed. The last attempt locks.
+because of the holder's *other* keys. So the holder is read again, and the statement is undone and repeated if it is gone or the INSERT has failed. The next attempt locks.
 
 **Cost.** One more read of the claims for a free key outside the claim-first path. A taken key needs three reads and, in a transaction, a savepoint, instead of two locks.
 
-**What remains.** INSERT … SELECT, and an INSERT inside WITH after other steps, cannot always be undone, and still lock. So does an INSERT that is about to fail with `23505`.
-`InterleavingTest.skippedInsertOfAQueryLocksNoRow` is expected to fail.
+**INSERT … SELECT and WITH** at first still locked, because only a statement's first step was known to be repeatable. Now any step skips the locks while its attempt can be undone. An INSERT that is about to fail with `23505` still locks.
 
-**Tests.** `InterleavingTest.skippedInsertLocksNoRow` and `skippedInsertWaitsForTheWriterOfItsKey`.
+**Tests.** `InterleavingTest.skippedInsertLocksNoRow`, `skippedInsertOfAQueryLocksNoRow` and `skippedInsertWaitsForTheWriterOfItsKey`.

@@ -8,6 +8,6 @@ Found by a model tester: `concurrency/limited_lock_skips_row_with_changed_key`.
 
 **Fix.** Without SKIP LOCKED, a missing candidate makes it read the candidates again. With SKIP LOCKED the row was locked while its key changed, so skipping it is right.
 
-**Cost.** One more read after each such wait. That read can also find a row that was committed during the wait.
+**Cost.** One more read after each such wait. [It ignores](bug-write-changes-later-rows.md) the rows that were committed during the wait.
 
 **Test.** `RowLockTest.rowThatChangesItsKeyIsStillTheFirst`.

@@ -9,5 +9,12 @@ Found by a model tester: `history/move_replays_recent_writes`. K31 has the same 
 - **Test.** `SharedBackendTest.warmUpExecutesNoWrite`.
 - **Cost.** A new backend loads its planner's catalog entries at the first client statement. Not measured.
 
-`LockProbe` still runs a waiting write with a `lock_timeout` of 1 ms, because nothing else tells whether PostgreSQL would make it wait. It has
-no COMMIT, and now excludes statements that name `nextval`. A trigger's or default's sequence can get a gap.
+## The lock probe
+
+`LockProbe` ran a queued write with a `lock_timeout` of 1 ms and rolled it back, to learn whether PostgreSQL would make it wait. An upsert's default then drew a sequence value twice.
+
+- **Fix.** The planner renders `SELECT FROM table WHERE condition FOR …` for each `RowTarget`, and the probe runs only that. A statement without such a query leaves the queue, and waits in PostgreSQL:
+  one with a volatile condition, an upsert with a trigger, or one from a proxy of 593509b0.
+- **Rejected.** No probe, and a queue for each condition: `quantity >= $1` would give each amount its own queue.
+- **Checked.** An escrow load updates by zero, on a table that has no trigger. A located write's `UPDATE … WHERE false` changes no row, and statement triggers are refused.
+- **Test.** `WaitingWriteTest.queuedWriteRunsOnce`.

@@ -7,14 +7,32 @@
 **Cause.** A write's reply reported the commits up to its end, including the one that it had waited for. The proxy then repeated the statement with a new snapshot.
 `LocateRowsOperator` also repeated it whenever a candidate was missing.
 
-**Fix.** `SnapshotProbe`, which served only cuts, now finds out when any validated write has its snapshot, and the reply reports the commits up to then. Without one, the
-shards have done what PostgreSQL does, so located rows need no second read. A missing candidate matters only if its key can change and its shard key still has a match.
+**First fix.** `SnapshotProbes`, which served only cuts, now finds out when any validated write has its snapshot, and the reply reports the commits up to then. Without one, the
+shards have done what PostgreSQL does, so located rows need no second read. 
 Pipelines keep the old rule, because their later statements must see what an earlier one waited for.
 
 **Cost.** A validated write that runs over 6 ms causes a query of its backend's state, and more at growing intervals until it has a transaction ID or waits.
 
-**What remains.** The statement still takes a new snapshot if a conflicting transaction commits before the probe has seen its wait, or so shortly before the statement that the 10% tolerance for clock rates covers the gap; if it queues in the agent behind another
-waiter or a reservation; or in the case of a changeable key above. The result is that of a statement that arrived later. `InterleavingTest.queuedDeleteKeepsALaterRow` is expected to fail.
+**Second fix.** Each remaining case repeated the statement after its wait, or took its snapshot after it.
 
-**Test.** `InterleavingTest.waitingDeleteSeesNoLaterSnapshot`. `LocateRowsTest.updatesAllMatchingRowsOfTransactionThatCommitsBeforeItsWrite` asserted the bug, with a row lock.
+| Case | Fix |
+|---|---|
+| A commit at the statement's start rejected it only at its end. After a wait of 2 s, the tolerance for clock rates covered 200 ms | `WriteValidation` asks for the snapshot of a write that has run for 5 ms, validates it then, and cancels all parts if one is rejected. A located write reads its candidates again then |
+| The wait was shorter than the probe's interval | Each commit on the write's rows first probes it |
+| The statement queued in the agent | Validated writes, and those without a unique key, bypass the queue, up to a sixth of `shard_max_connections` at a time |
+| The row's key changed | A located write is restricted only to the columns that cannot change, so PostgreSQL follows the row |
+| `LIMIT … FOR UPDATE` read its candidates again after each missing one | Only if the key can change. It admits a new key only in the missing row's bucket, on a row that is locked, as PostgreSQL leaves the row that it has waited for |
+
+**Wrong guess.** The early validation first covered only the waiting part. The part that had finished was rejected, and the scatter still waited for the other.
+
+**Not built.** A cut before every such write holds commits for as long as a scan finds no row. Following `ctid` chains with `currtid2` needs a snapshot that stays open on each shard.
+
+**Cost.** One more request for a validated write that runs over 5 ms, and a query of a backend's state before a commit beside such a write. Up to 16 more backends wait for rows.
+The request travels with an empty `TakeCut`, which an agent of 593509b0 refuses. None of this was timed.
+
+**What remains.** A statement that waits in the agent has no backend, and so no snapshot yet: in the queue of a row that it names by a unique key, beyond those 16, for a backend, or for escrow reservations.
+No fix exists without a backend for each waiter, which [filled the pools](hot-rows.md). `WaitingWriteTest.queuedWriteByUniqueKeyKeepsAReinsertedRow` is expected to fail.
+`LIMIT … FOR UPDATE` also reads again once its 32 spare candidates are gone.
+
+**Tests.** `WaitingWriteTest`, `InterleavingTest.waitingDeleteSeesNoLaterSnapshot` and `queuedDeleteKeepsALaterRow`. `LocateRowsTest.updatesAllMatchingRowsOfTransactionThatCommitsBeforeItsWrite` asserted the bug, with a row lock.
 It now delays the write's snapshot with a table lock.

@@ -20,8 +20,12 @@ the snapshot, though, and a second model tester got unequal counts from two DELE
   and the next attempt's cut would hold the commit for whose row lock it waits.
 - A step on a table in which an earlier step has locked or selected the candidates, as in MERGE or a job queue. On several shards it is validated against itself.
 
-**Still open.** The second exception also covers a later write of *other* rows of the locked table, which the proxy cannot tell apart. Validating it would starve contended queues.
-`WriteStepIsolationTest.writeAfterLockOfSameTableSeesBothInsertsOrNone` shows it, and is expected to fail.
+**Other rows of a locked table.** The second exception also covered a later write of *other* rows of the locked table. Validating every such step would starve job queues, so the planner decides:
+`LockedRows` accepts a write whose unique key must equal that of a row from the locking query. Any other statement with two writes or locks gets a `SeparateStepsNode`, under which the exception ends with each step.
+
+**A row that is always locked.** A second write needs the hold across the first, which then waited for a held commit in each of 12 attempts, and the statement got `40001`. Now `WriteLocks` first locks the rows of the earlier
+attempt's writes, with queries that `LockCalls` derives from them, and only then takes the cut. It cannot do that for a condition with a user's or volatile function, or after SKIP LOCKED or NOWAIT, whose rows would differ.
+The statement then acts like one that arrived after the wait.
 
 **Cost.** A savepoint and its release for such statements in a transaction block, and a cut beside concurrent commits on their tables. Under contention for rows that an early step does not name by a key, they can get `40001`. The flag has a protocol field of its own, because
 agents of the earlier release reject unknown flags.

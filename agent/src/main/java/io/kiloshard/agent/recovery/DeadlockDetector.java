@@ -123,7 +123,7 @@ final class DeadlockDetector {
         agent
             .getShard(wait.shardId())
             .getService(TransactionControl.class)
-            .abortTransaction(wait.waiter(), error);
+            .abortWait(wait.waiter(), ROUND_INTERVAL, error);
       }
     }
     Thread.sleep(DELAY_PER_GATHERED_WAIT.multipliedBy(allWaits.size()));

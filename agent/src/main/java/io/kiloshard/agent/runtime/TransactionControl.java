@@ -57,8 +57,10 @@ public interface TransactionControl {
   void finishPrepared(PreparedName name, boolean commit);
 
   /**
-   * Ends a transaction's wait with {@code error}. A statement of a transaction block fails alone.
-   * Otherwise the transaction is rolled back, unless it has begun to commit.
+   * Ends a transaction's wait with {@code error}. A statement or fetch of a transaction block fails
+   * alone. Otherwise the transaction is rolled back, unless it has begun to commit.
+   *
+   * @param minAge a younger request, or none, means that the wait has already ended
    */
-  void abortTransaction(TransactionId id, SqlException error);
+  void abortWait(TransactionId id, Duration minAge, SqlException error);
 }

@@ -76,6 +76,7 @@ public final class Transaction extends TransactionPart {
   TableSet usedTables = TableSet.EMPTY;
 
   private @Nullable PendingStatement lastStatement;
+  private @Nullable PendingRequest lastFetch;
 
   private BucketGate.@Nullable Ticket ticket;
 
@@ -182,6 +183,20 @@ public final class Transaction extends TransactionPart {
     }
   }
 
+  /** See {@link TransactionControl#abortWait}. */
+  void abortWait(Duration minAge, SqlException error) {
+    PendingRequest request = getCurrentRequest();
+    if (request == null || System.nanoTime() - request.receivedNanos < minAge.toNanos()) {
+      return;
+    }
+    if (!isAutocommit && (request instanceof PendingStatement || request.equals(lastFetch))) {
+      // The proxy then rolls back, to a savepoint if the client has one.
+      request.abort(error);
+    } else {
+      revoke(error);
+    }
+  }
+
   private void admitStatement(PendingStatement statement, Participation participation) {
     usedTables = usedTables.union(statement.profile.listedTables);
     var admission = new Admission(shard, statement, ticket, () -> runStatement(statement));
@@ -285,6 +300,7 @@ public final class Transaction extends TransactionPart {
   }
 
   void fetchRows(PendingRequest request, Fetch fetch) {
+    lastFetch = request;
     enqueueOpenRequest(
         request,
         () ->

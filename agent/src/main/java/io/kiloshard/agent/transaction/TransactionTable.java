@@ -23,6 +23,7 @@ import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.TransactionId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -206,22 +207,15 @@ public final class TransactionTable implements TransactionControl {
   }
 
   @Override
-  public void abortTransaction(TransactionId id, SqlException error) {
+  public void abortWait(TransactionId id, Duration minAge, SqlException error) {
     shard
         .runtime()
         .getEventLoop()
         .execute(
             () -> {
               Transaction transaction = parts.findPart(id);
-              if (transaction == null) {
-                return;
-              }
-              // The proxy then rolls back, to a savepoint if the client has one.
-              if (!transaction.isAutocommit
-                  && transaction.getCurrentRequest() instanceof PendingStatement statement) {
-                statement.abort(error);
-              } else {
-                transaction.revoke(error);
+              if (transaction != null) {
+                transaction.abortWait(minAge, error);
               }
             });
   }

@@ -2,6 +2,7 @@ package io.kiloshard.agent.transaction;
 
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
@@ -26,10 +27,14 @@ class SessionLockTest extends AgentFixture {
     Participation rival = createTransaction();
     long startNanos = System.nanoTime();
 
+    var parts = agent.getRuntime().getService(TransactionTable.class).getParts();
     agent
         .getRuntime()
-        .getService(TransactionTable.class)
-        .abortTransaction(holder.id(), Transaction.createUnknownError());
+        .getEventLoop()
+        .execute(
+            () ->
+                requireNonNull(parts.findPart(holder.id()))
+                    .revoke(Transaction.createUnknownError()));
 
     var acquisition = sendAcquisition(rival, 1);
     assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0)))

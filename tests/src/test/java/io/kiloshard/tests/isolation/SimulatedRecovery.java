@@ -156,7 +156,7 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   }
 
   @Override
-  public void abortTransaction(TransactionId id, SqlException error) {
+  public void abortWait(TransactionId id, Duration minAge, SqlException error) {
     throw new UnsupportedOperationException();
   }
 

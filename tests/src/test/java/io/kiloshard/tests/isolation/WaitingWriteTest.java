@@ -4,14 +4,20 @@ import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,9 +187,7 @@ class WaitingWriteTest {
     executeSql(holder, "BEGIN", "DELETE FROM savings WHERE id = " + bank.getKey(0));
     Future<?> head = startWaiter(connection -> executeSql(connection, update));
     Future<?> queued = bank.startTask(0, connection -> executeSql(connection, update));
-    Polling.waitUntil(
-        "the statement is queued",
-        () -> cluster.getStatus().findValuesAsText("state").contains("waiting for a row"));
+    waitForQueuedStatement(0);
     executeSql(holder, "INSERT INTO savings VALUES (%d, 0)".formatted(bank.getKey(0)), "COMMIT");
     head.get();
     queued.get();
@@ -191,26 +195,79 @@ class WaitingWriteTest {
     assertThat(queryLong(holder, "SELECT sum(balance) FROM savings")).isZero();
   }
 
+  /** The first commit rejects the statement, and its next attempt meets the second reservation. */
   @Test
-  void writeOfWholeEscrowTableHoldsNoCommitForLong() throws Exception {
+  void writeOfWholeEscrowTableHoldsNoCommitThatItWaitsFor() throws Exception {
     executeSql(holder, "ALTER TABLE accounts ALTER balance SET (escrow = true)");
-    bank.runBeside(
-        connection -> {
-          int key = bank.getKey(0);
-          executeSql(
-              connection,
-              "BEGIN",
-              Bank.formatUpdate("accounts", key, -1),
-              Bank.formatUpdate("savings", bank.getKey(1), 1));
-          Thread.sleep(5);
-          executeSql(connection, "COMMIT");
-        },
-        10,
-        connection ->
-            executeSql(
-                connection,
-                "SET statement_timeout = '15s'",
-                "UPDATE accounts SET visits = (SELECT count(*) FROM savings)"));
+    // The inserts reach every shard.
+    String insert = "INSERT INTO accounts SELECT n, 0 FROM generate_series(%d, %1$d + 99) n";
+    executeSql(
+        holder, "BEGIN", Bank.formatUpdate("accounts", bank.getKey(0), 1), insert.formatted(1000));
+    Future<?> write =
+        bank.startTask(
+            1,
+            connection ->
+                executeSql(connection, "UPDATE accounts SET visits = 1 WHERE visits < 0"));
+    // The next attempt's cut may last twice as long as this one.
+    waitForQueuedStatement(2500);
+    try (Connection second = bank.openConnection(0)) {
+      executeSql(
+          second,
+          "BEGIN",
+          Bank.formatUpdate("accounts", bank.getKey(1), 1),
+          insert.formatted(2000));
+      executeSql(holder, "COMMIT");
+      waitForQueuedStatement(100);
+
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () -> tryExecuteSql(second, "COMMIT"), Thread::startVirtualThread))
+          .succeedsWithin(Duration.ofSeconds(3))
+          .isEqualTo("success");
+    }
+    write.get();
+  }
+
+  @Test
+  void victimOfDeadlockInSortedLockKeepsItsSavepoint() throws Exception {
+    String query =
+        "SELECT FROM savings WHERE id IN (%d, %d) ORDER BY id FOR UPDATE"
+            .formatted(bank.getKey(0), bank.getKey(1));
+    var outcomes = new ConcurrentLinkedQueue<String>();
+    var barrier = new CyclicBarrier(2);
+    List<Future<?>> clients =
+        IntStream.range(0, 2)
+            .<Future<?>>mapToObj(
+                index ->
+                    bank.startTask(
+                        index,
+                        connection -> {
+                          executeSql(
+                              connection,
+                              "BEGIN",
+                              Bank.formatUpdate("accounts", bank.getKey(index), 1),
+                              "SAVEPOINT nested",
+                              Bank.formatUpdate("savings", bank.getKey(index), 1));
+                          barrier.await();
+                          outcomes.add(tryExecuteSql(connection, query));
+                          executeSql(connection, "ROLLBACK TO nested", "COMMIT");
+                        }))
+            .toList();
+
+    assertThat(clients).allSatisfy(Future::get);
+    assertThat(outcomes).containsExactlyInAnyOrder("40P01", "success");
+    assertThat(queryLong(holder, "SELECT sum(balance) FROM accounts")).isEqualTo(2);
+  }
+
+  private void waitForQueuedStatement(long ageMillis) {
+    Polling.waitUntil(
+        "a statement has waited in an agent for " + ageMillis + " ms",
+        () ->
+            cluster.getStatus().findParents("blocked_by").stream()
+                .anyMatch(
+                    entry ->
+                        entry.get("state").asText().equals("waiting for a row")
+                            && entry.get("age_millis").asLong() > ageMillis));
   }
 
   /** Line 0 matches no statement, and line 1 matches all. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** A deferred foreign key check that waits for a row behaves like any other wait for a row. */
@@ -97,13 +98,26 @@ class DeferredCheckTest {
 
   @Test
   void cancelRequestEndsTheWaitBesideATriggerThatWrites() throws SQLException {
+    checkCancelRequest("TRIGGER touch AFTER INSERT ON deferred_entries");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-deferred-check-inside-commit.md",
+      withExceptions = AssertionError.class)
+  void cancelRequestEndsTheWaitBesideADeferredTriggerThatWrites() throws SQLException {
+    checkCancelRequest(
+        "CONSTRAINT TRIGGER touch AFTER INSERT ON deferred_entries INITIALLY DEFERRED");
+  }
+
+  private void checkCancelRequest(String trigger) throws SQLException {
     executeSql(
         holder,
         "ROLLBACK",
         """
         CREATE FUNCTION deferred_touch() RETURNS trigger LANGUAGE plpgsql AS
           'BEGIN DELETE FROM deferred_accounts WHERE id = NEW.id AND balance < 0; RETURN NULL; END'""",
-        "CREATE TRIGGER touch AFTER INSERT ON deferred_entries FOR EACH ROW EXECUTE FUNCTION deferred_touch()",
+        "CREATE " + trigger + " FOR EACH ROW EXECUTE FUNCTION deferred_touch()",
         "BEGIN",
         "SELECT FROM deferred_accounts WHERE id = 1 FOR UPDATE");
     try {
