@@ -6,10 +6,16 @@
 
 **Cause.** The plan cache kept descriptions with the former home shard's OIDs, while `pg_type` came from the new one.
 
-**Fix.** The cache's key includes the home shard. A connection that has used such types under the former one is closed with `57P01` before it reads one in
-binary format. **Still open:** a connection that sends a type's OID with a parameter, or that chooses a text decoder by OID, keeps the old numbers.
+**Fix.** The cache's key includes the home shard. A connection that has seen or looked up an OID keeps that shard for its descriptions and for queries of system
+relations (`KnownOids`). Once the shard has left the cluster, the connection is closed before it can mix old and new OIDs. A statement counts as a lookup if it
+names `pg_type` or a relative, returns an `oid`, or declares a user-defined parameter type.
 
-**Test.** `UserExpressionMoveTest.connectionsUseTheTypeOidsOfOneHomeShard`; `openConnectionKeepsItsTypeOids` is expected to fail.
+**Test.** `UserExpressionMoveTest.connectionsUseTheTypeOidsOfOneHomeShard` and `openConnectionKeepsItsTypeOids`;
+`InterruptedMembershipTest.removalOfTheHomeShardClosesOnlyTheConnectionsThatCouldMisreadAnOid`.
 
-**Attempts and costs.** Invalidating all plans was rejected, because open prepared statements would then fail or resolve their parameter types wrongly. A
-complete fix needs OIDs that belong to the cluster, in every system relation.
+**Attempts and costs.** The first fix closed only readers of binary results. The second closed every connection that could be misled, at each move, and failed
+`DifferentialTest`: pgjdbc looks up the type of any enum column. Invalidating all plans was rejected, because open prepared statements would then fail or resolve
+their parameter types wrongly. A connection that keeps a former home shard needs it to be up, and its pipelines run one statement at a time.
+
+No fix exists for an application that keeps OIDs beyond a connection: the number is all that it sends, and PostgreSQL lets a type's OID be chosen only in
+binary upgrade mode. A dump and restore of one PostgreSQL has the same effect.

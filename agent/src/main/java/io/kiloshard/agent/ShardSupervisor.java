@@ -5,6 +5,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.EpochFence;
+import io.kiloshard.agent.schema.FilterCosts;
 import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.agent.schema.ShardRoles;
@@ -112,6 +113,7 @@ final class ShardSupervisor implements AutoCloseable {
       SchemaMigrator.migrateSchema(connection);
       ShardRoles.synchronizeRoles(connection, agent.getConfig());
       SessionDefaults.storeDefaults(connection, agent.getConfig());
+      FilterCosts.lowerCosts(connection);
       ShardInfo current =
           agent.getRoutingTable().findShard(shard.id()).filter(this::hasSamePrimary).orElse(shard);
       newRuntime = new ShardRuntime(agent, current, epoch, ShardSchema.readCatalog(connection));

@@ -4,12 +4,16 @@ import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.shard.InternalCall;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -75,6 +79,14 @@ final class ImportWriter implements AutoCloseable {
         .formatted(attemptId, catalog.getLayoutVersion());
   }
 
+  /**
+   * Must precede every statement on the table, because a backend caches inlined index expressions.
+   */
+  private static String formatSetSearchPath(MovingTable moving) {
+    return "SELECT pg_catalog.set_config('search_path', path, true) FROM kiloshard.get_index_search_path(%s) path WHERE path IS NOT NULL"
+        .formatted(SqlText.quoteLiteral(moving.table().name().toSql()));
+  }
+
   /** Opens a connection in replica mode, which skips foreign keys. */
   Connection openConnection() throws SQLException {
     Connection connection = target.getConnection();
@@ -99,7 +111,10 @@ final class ImportWriter implements AutoCloseable {
           Connection connection = statement.getConnection();
           connection.setNetworkTimeout(Runnable::run, SCAN_TIMEOUT_MILLIS);
           statement.execute(
-              "SET LOCAL synchronous_commit = off; DELETE "
+              LockRetry.SET_TIMEOUT_SQL
+                  + ";"
+                  + formatSetSearchPath(moving)
+                  + "; SET LOCAL synchronous_commit = off; DELETE "
                   + selection
                   + ";"
                   + formatRecordBatch(catalog));
@@ -118,7 +133,7 @@ final class ImportWriter implements AutoCloseable {
         copySql,
         (statement, catalog) -> {
           statement.getConnection().setAutoCommit(false);
-          statement.execute("SET LOCAL synchronous_commit = off");
+          statement.execute(formatSetSearchPath(moving) + "; SET LOCAL synchronous_commit = off");
           if (!moving.copiedGeneratedColumns().isEmpty()) {
             Queries.execute(
                 statement.getConnection(),
@@ -156,15 +171,24 @@ final class ImportWriter implements AutoCloseable {
    * transaction.
    */
   void applyChanges(List<RowChange> changes) throws SQLException {
+    // Without foreign keys and triggers, only the order within a table matters. A table that has
+    // gained a column has a new description, which follows the earlier one.
+    var changesByTable = new LinkedHashMap<MovingTable, List<RowChange>>();
+    for (RowChange change : changes) {
+      changesByTable.computeIfAbsent(change.moving(), _ -> new ArrayList<>()).add(change);
+    }
     writeRows(
         null,
         CHANGE_BATCH_KIND,
         (statement, catalog) -> {
-          List<String> statements =
-              changes.stream()
-                  .filter(change -> !change.moving().isObsolete(catalog))
-                  .map(RowChange::sql)
-                  .toList();
+          var statements = new ArrayList<>(List.of(LockRetry.SET_TIMEOUT_SQL));
+          changesByTable.forEach(
+              (moving, tableChanges) -> {
+                if (!moving.isObsolete(catalog)) {
+                  statements.add(formatSetSearchPath(moving));
+                  tableChanges.forEach(change -> statements.add(change.sql()));
+                }
+              });
           boolean isQuery =
               statement.execute(String.join(";", statements) + ";" + formatRecordBatch(catalog));
           for (int index = 0; index < statements.size(); index++) {
@@ -214,8 +238,10 @@ final class ImportWriter implements AutoCloseable {
   private void writeBatch(@Nullable MovingTable moving, Batch batch) throws SQLException {
     Catalog assumed = targetCatalog;
     while (moving == null || !moving.isObsolete(assumed)) {
+      Catalog catalog = assumed;
       try {
-        commitBatch(batch, assumed);
+        LockRetry.runTransaction(
+            Duration.ofSeconds(TIMEOUT_SECONDS), () -> commitBatch(batch, catalog));
         return;
       } catch (SQLException e) {
         if (!isServerError(e)) {

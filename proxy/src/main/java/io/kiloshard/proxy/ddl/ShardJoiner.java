@@ -17,6 +17,7 @@ import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -30,6 +31,9 @@ final class ShardJoiner {
 
   /** The SQLSTATE classes of undefined objects, and of the errors of an expression. */
   private static final Pattern FALLBACK_SQL_STATE = Pattern.compile("(22|23|42|P0)...");
+
+  private static final String SEARCH_PATH_SQL =
+      "SELECT coalesce(kiloshard.get_index_search_path($1::text::regclass), pg_catalog.current_setting('search_path'))";
 
   private final CatalogAccess access;
   private final Catalog catalog;
@@ -241,10 +245,17 @@ final class ShardJoiner {
     return generatedNames
         .thenCompose(
             names ->
-                copyColumns(
-                    exact,
-                    table,
-                    Stream.concat(table.listStoredColumnNames().stream(), names.stream()).toList()))
+                access
+                    .queryValue(newShardId, SEARCH_PATH_SQL, table.name().toSql())
+                    .thenCompose(
+                        path ->
+                            copyColumns(
+                                new CatalogAccess(
+                                    exact.gateway().withSettings(Map.of("search_path", path))),
+                                table,
+                                Stream.concat(
+                                        table.listStoredColumnNames().stream(), names.stream())
+                                    .toList())))
         .thenCompose(
             _ ->
                 RowCheck.requireEqualCopies(

@@ -1,6 +1,7 @@
 package io.kiloshard.tests.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.NodeConfig;
@@ -17,10 +18,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.util.PGobject;
 
 /** Each test adds shard-1 to a cluster of one shard, and removes it. */
 class InterruptedMembershipTest {
@@ -159,6 +162,70 @@ class InterruptedMembershipTest {
   }
 
   @Test
+  void joinFailsNoRunningUpdateOfAPartitionedTable() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE events (id int, total int) PARTITION BY RANGE (total) WITH (shard_key = 'id')",
+        "CREATE TABLE all_events PARTITION OF events DEFAULT",
+        "INSERT INTO events VALUES (1, 0), (2, 0)");
+    try (Connection waiter = cluster.openConnection()) {
+      Sql.executeSql(connection, "BEGIN", "UPDATE events SET total = 1 WHERE id = 1");
+      Sql.executeSql(waiter, "BEGIN", "UPDATE events SET total = 1 WHERE id = 2");
+      var update =
+          CompletableFuture.supplyAsync(
+              () -> Sql.tryExecuteSql(waiter, "UPDATE events SET total = total + 1 WHERE id = 1"),
+              Thread::startVirtualThread);
+      waitForLockWaiters(1);
+      cluster.runCommand("shard", "add", "--no-rebalance");
+      Sql.executeSql(connection, "COMMIT");
+
+      assertThat(update.join()).isEqualTo("success");
+    } finally {
+      cluster.runCommand("shard", "remove", "shard-1");
+    }
+  }
+
+  @Test
+  void removalOfTheHomeShardClosesOnlyTheConnectionsThatCouldMisreadAnOid() throws Exception {
+    Sql.executeSql(connection, "CREATE TYPE mood AS ENUM ('good')");
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    cluster.runCommand("bucket", "move", "0", "--to", "shard-1");
+    // The proxy follows the redirect.
+    Sql.executeSql(connection, "SELECT FROM rates_id_seq");
+    String lookup = "SELECT oid FROM pg_type WHERE typname = 'mood'";
+    String value = "SELECT 'good'::mood";
+    try (Connection registeredDecoder = cluster.openConnection();
+        Connection repeatedLookup = cluster.openConnection();
+        Connection lateLookup = cluster.openConnection();
+        Connection typedParameter = cluster.openConnection();
+        Connection textReader = cluster.openConnection();
+        Connection builtInTypes = cluster.openConnection()) {
+      for (Connection client : List.of(registeredDecoder, repeatedLookup, builtInTypes)) {
+        Sql.executeSql(client, lookup);
+      }
+      Sql.executeSql(lateLookup, value);
+      Sql.executeSql(textReader, value, "PREPARE echo AS SELECT $1::mood");
+      Sql.executeSql(textReader, "PREPARE increment AS SELECT $1 + 1", "EXECUTE increment(1)");
+      var parameter = new PGobject();
+      parameter.setType("mood");
+      parameter.setValue("good");
+      assertThat(Sql.queryString(typedParameter, "SELECT ?::text", parameter)).isEqualTo("good");
+      cluster.runCommand("shard", "remove", "shard-1");
+
+      assertClosedBy(() -> Sql.executeSql(registeredDecoder, value));
+      assertClosedBy(() -> Sql.executeSql(repeatedLookup, lookup));
+      assertClosedBy(() -> Sql.executeSql(lateLookup, lookup));
+      assertClosedBy(() -> Sql.queryString(typedParameter, "SELECT ?::text || ''", parameter));
+      assertThat(Sql.queryString(textReader, value)).isEqualTo("good");
+      assertClosedBy(() -> Sql.executeSql(textReader, "EXECUTE echo('good')"));
+      assertThat(Sql.queryLong(builtInTypes, "SELECT 1")).isOne();
+    }
+    try (Connection later = cluster.openConnection()) {
+      Sql.executeSql(later, lookup, value);
+    }
+  }
+
+  @Test
   void deletionKeepsTheNodesThatAnotherCommandHasAdded() throws Exception {
     LocalCluster earlier = LocalCluster.open(cluster.getConfigFile());
     cluster.runCommand("shard", "add", "--no-rebalance");
@@ -166,6 +233,10 @@ class InterruptedMembershipTest {
 
     assertThat(cluster.getConfig().findNode("shard-1")).isPresent();
     cluster.runCommand("shard", "remove", "shard-1");
+  }
+
+  private static void assertClosedBy(ThrowingCallable action) {
+    assertThatThrownBy(action).hasMessageContaining("has changed the OIDs");
   }
 
   private static String listPoints(Path archive) {
