@@ -26,5 +26,6 @@ was disconnected, because the holder's check waited for the RPC heartbeat timeou
 A longer grace period alone is not exact: an agent can hold a reply for 2.7 s under an expired lease, and freeze then. On a replicated home shard, the proxy now closes the session 3.5 s after it
 sent the last successful check, and a new runtime grants no lock for 3.5 s. A stall of 3 s already closed the session.
 
-- **Test.** `NodeIdentityTest.closesTheSessionOfAnAdvisoryLockBeforeANewPrimaryGrantsIt`.
+- **Tests.** The two on advisory locks in `NodeIdentityTest`, and `SessionLockTest.replicatedShardGrantsNoLockUntilTheLeasesOfTheHoldersHaveEnded`. The test of the frozen host passes without the fix
+  if a busy host slows the failover, so the other two check one half each.
 - **Cost.** Advisory locks of both levels wait for 3.5 s instead of 1 s after a failover, switchover or restart of a replicated home shard.

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.routing.RoutingTable;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +55,23 @@ class SessionLockTest extends AgentFixture {
     assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0)))
         .isEqualTo("40001");
     proxy.runStep(rival, Step.ROLLBACK);
+  }
+
+  @Test
+  void replicatedShardGrantsNoLockUntilTheLeasesOfTheHoldersHaveEnded() {
+    RoutingTable table = agent.getContext().getRoutingTable();
+    agent.getContext().updateRoutingTable(table.withShard(table.shards().getFirst().asReplicated()));
+    long epoch = agent.getRuntime().getEpoch();
+    long startNanos = System.nanoTime();
+    agent.getRuntime().restart("a test");
+    agent.waitForEpochAfter(epoch);
+    agent.getContext().updateRoutingTable(table);
+
+    Participation holder = acquireLock(5);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(3500));
+    proxy.runStep(holder, Step.ROLLBACK);
   }
 
   @Test

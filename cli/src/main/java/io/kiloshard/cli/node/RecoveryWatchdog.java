@@ -1,5 +1,6 @@
 package io.kiloshard.cli.node;
 
+import java.util.stream.Stream;
 import io.kiloshard.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,8 +22,12 @@ public final class RecoveryWatchdog {
   public static final String REQUEST_FILE_NAME = "offline-recovery.signal";
 
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryWatchdog.class);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final int MAX_IDLE_POLL_COUNT = 5;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final int MAX_IDLE_POLL_COUNT = 25;
+
+  /** A server without an upstream gets no more WAL, so it need only be seen not to be working. */
+  private static final int MAX_SLEEPING_POLL_COUNT = 5;
+
   private static final Pattern REPLAY_TITLE = Pattern.compile(": startup .*([0-9A-F]{16})");
 
   private final Process server;
@@ -47,6 +52,7 @@ public final class RecoveryWatchdog {
 
   private void pollUntilStarted() throws IOException, InterruptedException {
     int idlePollCount = 0;
+    int sleepingPollCount = 0;
     while (!server.waitFor(POLL_INTERVAL) && Files.exists(directory.resolve("standby.signal"))) {
       idlePollCount = detectProgress() ? 0 : idlePollCount + 1;
       if (lastSegment.isEmpty()) {
@@ -57,8 +63,15 @@ public final class RecoveryWatchdog {
           .noneMatch("starting"::equals)) {
         return;
       }
-      if (idlePollCount >= MAX_IDLE_POLL_COUNT) {
-        LOG.warn("Recovery in {} stalled before accepting connections", directory);
+      sleepingPollCount = idlePollCount > 0 && isSleeping() ? sleepingPollCount + 1 : 0;
+      boolean hasEnded =
+          sleepingPollCount >= MAX_SLEEPING_POLL_COUNT
+              && !ReplicaDirectory.hasParameter(directory, "primary_conninfo");
+      if (hasEnded || idlePollCount >= MAX_IDLE_POLL_COUNT) {
+        LOG.warn(
+            "Recovery in {} {} before accepting connections",
+            directory,
+            hasEnded ? "reached the end of the WAL" : "stalled");
         DurableFiles.writeAtomically(directory.resolve(REQUEST_FILE_NAME), "");
         Signals.sendSignal("INT", List.of(server.pid()));
         return;
@@ -69,7 +82,7 @@ public final class RecoveryWatchdog {
   private boolean detectProgress() {
     boolean progressed = false;
     for (ProcessHandle child : server.children().toList()) {
-      String title = readTitle(child);
+      String title = readProcessFile(child, "cmdline");
       Matcher replay = REPLAY_TITLE.matcher(title);
       if (replay.find() && replay.group(1).compareTo(lastSegment) > 0) {
         lastSegment = replay.group(1);
@@ -84,9 +97,15 @@ public final class RecoveryWatchdog {
     return progressed;
   }
 
-  private static String readTitle(ProcessHandle process) {
+  /** Tests that no process of the server runs, waits for a CPU or the disk, or is paused. */
+  private boolean isSleeping() {
+    return Stream.concat(Stream.of(server.toHandle()), server.children())
+        .allMatch(process -> readProcessFile(process, "status").contains("State:\tS"));
+  }
+
+  private static String readProcessFile(ProcessHandle process, String name) {
     try {
-      return Files.readString(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), name));
     } catch (IOException e) {
       // The process has exited.
       return "";

@@ -172,6 +172,26 @@ class NodeIdentityTest {
     cluster.waitUntilReady();
   }
 
+  @Test
+  void closesTheSessionOfAnAdvisoryLockWhoseCheckStaysUnanswered() throws Exception {
+    try (Connection holder = cluster.openConnection();
+        Connection primary = cluster.openShardConnection(FIRST)) {
+      executeSql(holder, "SELECT pg_advisory_lock(2)");
+      // The agent keeps sending heartbeats, so no timeout of the connection ends the check.
+      List<Long> pids =
+          List.of(
+              queryLong(
+                  primary, "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 2"));
+      Signals.sendSignal("STOP", pids);
+      try {
+        assertThatThrownBy(() -> holder.unwrap(PGConnection.class).getNotifications(8000))
+            .hasMessageContaining("lost an advisory lock");
+      } finally {
+        Signals.sendSignal("CONT", pids);
+      }
+    }
+  }
+
   /** The agent's directory and the other shard are each the only witness once. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -51,6 +51,7 @@ class RepeatedFailoverTest extends FailoverFixture {
     }
     crashDuringSubtransactions(List.of(SECOND, FIRST));
     load.verifyProgress("crashed primary and standby");
+    assertThat(cluster.readLog("_supervisor")).contains("reached the end of the WAL");
     try (var connection = cluster.openShardConnection(getShardStatus().get("primary").asText())) {
       Sql.executeSql(connection, "COMMIT PREPARED 'items'");
       assertThat(Sql.queryLong(connection, "SELECT count(*) FROM kiloshard.prepared_items"))
