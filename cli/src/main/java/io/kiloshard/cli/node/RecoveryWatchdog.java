@@ -63,7 +63,7 @@ public final class RecoveryWatchdog {
           .noneMatch("starting"::equals)) {
         return;
       }
-      sleepingPollCount = idlePollCount > 0 && isSleeping() ? sleepingPollCount + 1 : 0;
+      sleepingPollCount = idlePollCount == 0 ? 0 : sleepingPollCount + (isSleeping() ? 1 : 0);
       boolean hasEnded =
           sleepingPollCount >= MAX_SLEEPING_POLL_COUNT
               && !ReplicaDirectory.hasParameter(directory, "primary_conninfo");
@@ -97,9 +97,9 @@ public final class RecoveryWatchdog {
     return progressed;
   }
 
-  /** Tests that no process of the server runs, waits for a CPU or the disk, or is paused. */
+  /** Tests that neither the postmaster nor the replay runs, or waits for a CPU or the disk. */
   private boolean isSleeping() {
-    return Stream.concat(Stream.of(server.toHandle()), server.children())
+    return Stream.concat(Stream.of(server.toHandle()), server.children().filter(child -> readProcessFile(child, "cmdline").contains(": startup")))
         .allMatch(process -> readProcessFile(process, "status").contains("State:\tS"));
   }
 
