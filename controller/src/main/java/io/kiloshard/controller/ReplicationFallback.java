@@ -1,5 +1,6 @@
 package io.kiloshard.controller;
 
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.controller.replication.ReplicationManager;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -21,12 +22,17 @@ public final class ReplicationFallback {
   /** After an outage of ZooKeeper, the controllers get this many polls to join their election. */
   private static final int START_POLL_COUNT = 10;
 
+  private final ClusterConfig config;
   private final MetadataStore store;
-  private final ReplicationManager replication;
+  private final ControlClient client;
+
+  /** Created on first use, since it watches and decodes the routing table. */
+  private @Nullable ReplicationManager replication;
 
   private ReplicationFallback(ClusterConfig config, MetadataStore store, ControlClient client) {
+    this.config = config;
     this.store = store;
-    replication = new ReplicationManager(config, store, client);
+    this.client = client;
   }
 
   /** The caller must already own the RPC address of {@code agent}. */
@@ -44,6 +50,9 @@ public final class ReplicationFallback {
         absentCount = pollController() ? 0 : absentCount + 1;
       }
       LOG.info("No controller runs, so this agent manages the standbys");
+      if (replication == null) {
+        replication = new ReplicationManager(config, store, client);
+      }
       Thread thread = Thread.ofVirtual().name("replication").start(replication::runAsLeader);
       try {
         boolean hasController = false;
