@@ -28,6 +28,7 @@ import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResolveTimesNode;
+import io.kiloshard.sql.plan.RetryInPlaceNode;
 import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.SelectParametersNode;
@@ -110,6 +111,9 @@ final class PlanCompiler {
           new LookupJoinOperator(
               compileBinding(node.driver()), (WithOperator) compileNode(node.join()), node);
       case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
+      case RetryInPlaceNode node ->
+          new RetryInPlaceOperator(
+              compileNode(node.input()), new DeferredOperator(engine, node.inPlace()));
       case MergeNode node -> new MergeOperator(compileNodes(node.actions()));
       case DeferWritesNode node ->
           new DeferWritesOperator(compileNode(node.input()), compileNodes(node.writes()), maxBytes);

@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Comparison;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
@@ -346,7 +347,30 @@ final class SplitPlanner {
   private String renderShardQuery(StepWriter writer) {
     var input = new Span(select.from().getFirst().span().start(), select.whereEnd());
     return formatPartialQuery(
-        index -> columns.get(index).renderer().apply(writer), writer.renderSpan(block, input));
+            index -> columns.get(index).renderer().apply(writer), writer.renderSpan(block, input))
+        + renderGroupFilter(writer);
+  }
+
+  /** PostgreSQL applies a condition on grouped values before it evaluates the aggregates. */
+  private String renderGroupFilter(StepWriter writer) {
+    if (!aggregatesOnShards
+        || select.having() == null
+        || select.hasGroupingSets()
+        || block.getGroupings().isEmpty()
+        || !originalTypeNames.isEmpty()) {
+      return "";
+    }
+    var conditions = new StringJoiner(") AND (", " HAVING (", ")").setEmptyValue("");
+    Comparison.flattenOperands(select.having(), Expression.Operator.AND).stream()
+        .filter(condition -> !condition.containsMatch(SplitPlanner::needsWholeGroup))
+        .forEach(condition -> conditions.add(writer.renderSpan(block, condition.span())));
+    return conditions.toString();
+  }
+
+  private static boolean needsWholeGroup(Expression node) {
+    return node instanceof Expression.Subquery
+        || Functions.isVolatile(node)
+        || node instanceof FunctionCall call && Functions.isAggregate(call);
   }
 
   private String formatPartialQuery(IntFunction<String> columnFormatter, String input) {
