@@ -35,6 +35,7 @@ public record ShardDatabase(ClusterConfig config, ShardNode node) {
     source.setAssumeMinServerVersion("15");
     source.setConnectTimeout(CONNECT_TIMEOUT_SECONDS);
     source.setTcpKeepAlive(true);
+    source.setSocketFactory(KeepAliveSocketFactory.class.getName());
     return source;
   }
 

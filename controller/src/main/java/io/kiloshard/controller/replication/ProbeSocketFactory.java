@@ -3,16 +3,15 @@ package io.kiloshard.controller.replication;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import javax.net.SocketFactory;
+import io.kiloshard.core.postgres.DriverSocketFactory;
 
 /**
  * Gives the JDBC driver sockets that close when a read times out. Closing a TLS socket on top would
  * otherwise wait for the peer for another timeout, which doubles the detection of a lost machine.
  */
-public final class ProbeSocketFactory extends SocketFactory {
+public final class ProbeSocketFactory extends DriverSocketFactory {
   @Override
   public Socket createSocket() {
     return new Socket() {
@@ -31,29 +30,5 @@ public final class ProbeSocketFactory extends SocketFactory {
         };
       }
     };
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) {
-    throw createUnsupportedError();
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress localHost, int localPort) {
-    throw createUnsupportedError();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port) {
-    throw createUnsupportedError();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
-    throw createUnsupportedError();
-  }
-
-  private static UnsupportedOperationException createUnsupportedError() {
-    return new UnsupportedOperationException("the JDBC driver creates only unconnected sockets");
   }
 }

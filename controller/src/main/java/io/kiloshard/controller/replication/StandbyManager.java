@@ -224,12 +224,15 @@ final class StandbyManager {
       replicas.followPrimary(name, applicationName, primaryName);
     } else if (previous == null || standby.lsn() != previous.lsn() || !standby.replayIdle()) {
       replayProgress.put(name, new Progress(standby.lsn(), primary.lsn(), nowMillis));
-      if (previous != null
-          && standby.lsn() > previous.lsn()
-          && primary.standbyFlushLsns().getOrDefault(applicationName, 0L)
-              >= previous.primaryLsn()) {
-        joins.put(name, new Join(standby.incarnation()));
-        rewoundNames.remove(name);
+      if (previous != null && standby.lsn() > previous.lsn()) {
+        Long flushLsn = primary.standbyFlushLsns().get(applicationName);
+        if (flushLsn == null) {
+          // A WAL receiver that is between two timelines keeps its name across a reload.
+          replicas.reclaimSlot(name, applicationName, primaryName);
+        } else if (flushLsn >= previous.primaryLsn()) {
+          joins.put(name, new Join(standby.incarnation()));
+          rewoundNames.remove(name);
+        }
       }
     } else if (nowMillis - previous.sinceMillis() >= REPAIR_DELAY_MILLIS
         && primary.lsn() > previous.primaryLsn()) {

@@ -72,6 +72,19 @@ class FailureDetectionTest {
     assertThat(simulation.stored.value().term()).isEqualTo(state.term() + 2);
   }
 
+  @Test
+  void reconnectsAStandbyThatStreamsUnderAnOutdatedName() {
+    simulation.runForMillis(10_000);
+    String name = simulation.stored.value().promotable().keySet().iterator().next();
+    SimulatedNode standby = simulation.nodes.get(name);
+
+    standby.restartServer();
+    standby.hasOutdatedReceiver = true;
+    simulation.runForMillis(3000);
+
+    assertThat(simulation.stored.value().promotable()).containsEntry(name, standby.incarnation);
+  }
+
   private SimulatedNode isolatePrimary() {
     simulation.runForMillis(10_000);
     SimulatedNode primary = simulation.nodes.get(simulation.stored.value().primary());

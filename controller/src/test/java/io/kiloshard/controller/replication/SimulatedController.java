@@ -206,6 +206,7 @@ final class SimulatedController implements ReplicaSet {
   @Override
   public void reclaimSlot(String node, String applicationName, String primary) {
     useSession(primary);
+    simulation.nodes.get(node).hasOutdatedReceiver = false;
   }
 
   @Override

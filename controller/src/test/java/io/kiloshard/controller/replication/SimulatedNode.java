@@ -31,6 +31,10 @@ final class SimulatedNode {
   boolean agentResponsive = true;
   String upstream = "";
   String applicationName = "";
+
+  /** Whether the WAL receiver streams under the node's name, whatever the setting is. */
+  boolean hasOutdatedReceiver;
+
   boolean activated;
   boolean replayPaused;
 
@@ -73,7 +77,7 @@ final class SimulatedNode {
         && !replicationPartitioned
         && !source.replicationPartitioned) {
       wal.addAll(source.wal.subList(wal.size(), source.wal.size()));
-      source.standbyFlushLsns.put(applicationName, (long) wal.size());
+      source.standbyFlushLsns.put(hasOutdatedReceiver ? name : applicationName, (long) wal.size());
     }
   }
 
