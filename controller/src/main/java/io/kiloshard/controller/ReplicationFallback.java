@@ -1,6 +1,5 @@
 package io.kiloshard.controller;
 
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.controller.replication.ReplicationManager;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -8,6 +7,7 @@ import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.metadata.Election;
 import io.kiloshard.metadata.MetadataStore;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

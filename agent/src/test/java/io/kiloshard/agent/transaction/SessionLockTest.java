@@ -1,11 +1,11 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.routing.RoutingTable;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Participation;
@@ -60,7 +60,9 @@ class SessionLockTest extends AgentFixture {
   @Test
   void replicatedShardGrantsNoLockUntilTheLeasesOfTheHoldersHaveEnded() {
     RoutingTable table = agent.getContext().getRoutingTable();
-    agent.getContext().updateRoutingTable(table.withShard(table.shards().getFirst().asReplicated()));
+    agent
+        .getContext()
+        .updateRoutingTable(table.withShard(table.shards().getFirst().asReplicated()));
     long epoch = agent.getRuntime().getEpoch();
     long startNanos = System.nanoTime();
     agent.getRuntime().restart("a test");

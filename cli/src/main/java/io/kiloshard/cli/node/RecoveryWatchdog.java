@@ -1,6 +1,5 @@
 package io.kiloshard.cli.node;
 
-import java.util.stream.Stream;
 import io.kiloshard.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,7 +99,11 @@ public final class RecoveryWatchdog {
 
   /** Tests that neither the postmaster nor the replay runs, or waits for a CPU or the disk. */
   private boolean isSleeping() {
-    return Stream.concat(Stream.of(server.toHandle()), server.children().filter(child -> readProcessFile(child, "cmdline").contains(": startup")))
+    return Stream.concat(
+            Stream.of(server.toHandle()),
+            server
+                .children()
+                .filter(child -> readProcessFile(child, "cmdline").contains(": startup")))
         .allMatch(process -> readProcessFile(process, "status").contains("State:\tS"));
   }
 

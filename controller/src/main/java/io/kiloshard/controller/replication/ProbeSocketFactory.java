@@ -1,11 +1,11 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.postgres.DriverSocketFactory;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import io.kiloshard.core.postgres.DriverSocketFactory;
 
 /**
  * Gives the JDBC driver sockets that close when a read times out. Closing a TLS socket on top would

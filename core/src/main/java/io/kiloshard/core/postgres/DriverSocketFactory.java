@@ -22,7 +22,8 @@ public abstract class DriverSocketFactory extends SocketFactory {
   }
 
   @Override
-  public final Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
+  public final Socket createSocket(
+      InetAddress host, int port, InetAddress localHost, int localPort) {
     throw createUnsupportedError();
   }
 
