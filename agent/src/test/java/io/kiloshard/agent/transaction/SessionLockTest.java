@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Participation;
@@ -59,6 +60,25 @@ class SessionLockTest extends AgentFixture {
     assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0)))
         .isEqualTo("40001");
     proxy.runStep(rival, Step.ROLLBACK);
+  }
+
+  @Test
+  void replicatedShardGrantsNoLockUntilTheLeasesOfTheHoldersHaveEnded() {
+    RoutingTable table = agent.getContext().getRoutingTable();
+    agent
+        .getContext()
+        .updateRoutingTable(table.withShard(table.shards().getFirst().asReplicated()));
+    long epoch = agent.getRuntime().getEpoch();
+    long startNanos = System.nanoTime();
+    agent.getRuntime().restart("a test");
+    agent.waitForEpochAfter(epoch);
+    agent.getContext().updateRoutingTable(table);
+
+    Participation holder = acquireLock(5);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(3500));
+    proxy.runStep(holder, Step.ROLLBACK);
   }
 
   @Test
