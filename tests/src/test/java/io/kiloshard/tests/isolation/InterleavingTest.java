@@ -69,22 +69,23 @@ class InterleavingTest {
 
   @Test
   void repeatableReadReusesAKeyThatItFreedInASavepoint() throws SQLException {
+executeSql(other, "BEGIN", "UPDATE savings SET visits = 1");
     executeSql(holder, formatInsert(firstKey, "a"));
 
     String script =
         "BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT nested; UPDATE users SET email = 'old' WHERE id = %d; %s"
             .formatted(firstKey, formatInsert(secondKey, "a"));
-    // An older write transaction of the shard, such as an ANALYZE, can fail an attempt.
+    // An older write transaction that commits during an attempt, such as an ANALYZE, fails it.
     Polling.waitUntil(
         "an attempt commits",
         Duration.ofSeconds(20),
         () -> {
           String outcome = tryExecuteSql(holder, script);
           executeSql(holder, "COMMIT");
-          return outcome.equals("success");
-        });
+          return outcome.equals("success"); });
+executeSql(other, "ROLLBACK");
 
-    assertThat(queryLong(rival, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(secondKey);
+assertThat(queryLong(rival, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(secondKey);
   }
 
   /** Each statement returns the first account's balance minus the second's. */

@@ -31,7 +31,9 @@ final class OrderedInserts {
           "INSERT INTO events VALUES (%d, 1), (%d, 2)".formatted(firstBuyer, secondBuyer),
           "CREATE INDEX ON events (merchant, id) " + indexOptions);
       try {
-        // A recent cross-shard commit would make the query run again.
+        // Planning would wait for the lock, and a first lease or a recent cross-shard commit would make the query run again.
+String sql = query.formatted(firstBuyer, secondBuyer);
+queryRows(reader, sql.replace("merchant = 1", "merchant = 2"));
         Thread.sleep(700);
         // A query also locks the child table, and an INSERT does not.
         executeSql(
@@ -40,7 +42,7 @@ final class OrderedInserts {
             "GRANT ALL ON public.gate TO PUBLIC");
         executeSql(shard, "BEGIN", "LOCK public.gate");
         var read =
-            new FutureTask<>(() -> queryRows(reader, query.formatted(firstBuyer, secondBuyer)));
+            new FutureTask<>(() -> queryRows(reader, sql));
         Thread.startVirtualThread(read);
         Polling.waitUntil("the query waits", cluster::hasLockWaiter);
         Thread.sleep(100);

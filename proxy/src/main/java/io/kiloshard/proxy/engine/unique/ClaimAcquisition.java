@@ -139,14 +139,14 @@ final class ClaimAcquisition {
   private CompletableFuture<Void> requireNoLaterRows(ShardResult reply) {
     byte[][] row = reply.result().rows().decodeRows().getFirst();
     String xid = new String(row[0], UTF_8);
-    String snapshotXmin = new String(row[1], UTF_8);
+    String snapshot = new String(row[1], UTF_8);
     return Futures.runSequentially(
         unverified.values().stream()
             .filter(claim -> reply.buckets().contains(store.getRowBucket(claim)))
             .toList(),
         claim ->
             store
-                .hasCommittedRow(gateway, claim, xid, snapshotXmin)
+                .hasCommittedRow(gateway, claim, xid, snapshot)
                 .thenAccept(
                     hasRow -> {
                       if (hasRow) {

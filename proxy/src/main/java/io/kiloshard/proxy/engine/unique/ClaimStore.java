@@ -135,11 +135,16 @@ public final class ClaimStore {
             table,
             "%s AND %s = k.shard_key OFFSET 0)"
                 .formatted(search, KeySql.formatShardKey(table, "t")));
-    findCommittedRow =
-        createStatement(
+    // A subtransaction has a higher ID than its parent, and a snapshot lists only the parent.
+findCommittedRow = createStatement(
             Access.READ,
             table.name(),
-            "%s AND %s = k.shard_key AND t.xmax::pg_catalog.text <> $2 AND pg_catalog.age(t.xmin) <= pg_catalog.age($3::pg_catalog.xid) OFFSET 0)"
+            """
+            %s AND %s = k.shard_key AND t.xmax::pg_catalog.text <> $2 AND pg_catalog.age(t.xmin) <= ANY (
+              SELECT pg_catalog.age(pg_catalog.pg_snapshot_xmax($3::pg_catalog.text::pg_catalog.pg_snapshot)::pg_catalog.xid)
+              UNION ALL
+              SELECT pg_catalog.age(x::pg_catalog.xid) FROM pg_catalog.pg_snapshot_xip($3::pg_catalog.text::pg_catalog.pg_snapshot) x
+               WHERE pg_catalog.pg_xact_status(x) = 'committed') OFFSET 0)"""
                 .formatted(search, KeySql.formatShardKey(table, "t")),
             3);
     insertPendingClaim =
@@ -304,14 +309,14 @@ public final class ClaimStore {
    * neither changed nor had in its snapshot. A subtransaction changes a row under another ID.
    */
   CompletableFuture<Boolean> hasCommittedRow(
-      ShardGateway gateway, Claim claim, String xid, String snapshotXmin) {
+      ShardGateway gateway, Claim claim, String xid, String snapshot) {
     return gateway
         .withoutTransaction()
         .execute(
             getRowBucket(claim),
             new ShardCall(
                 findCommittedRow,
-                createArguments(List.of(claim)).appendTexts(List.of(xid, snapshotXmin))))
+                createArguments(List.of(claim)).appendTexts(List.of(xid, snapshot))))
         .thenApply(result -> result.rows().rowCount() > 0);
   }
 

@@ -42,7 +42,7 @@ public final class Revocations {
             LIMIT 1000 FOR UPDATE SKIP LOCKED))),
           revoked AS (INSERT INTO %1$s SELECT token, bucket_key FROM k ORDER BY token ON CONFLICT DO NOTHING)
           SELECT pg_catalog.pg_current_xact_id()::pg_catalog.xid::pg_catalog.text,
-            pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::pg_catalog.xid::pg_catalog.text, (
+            pg_catalog.pg_current_snapshot()::pg_catalog.text, (
             SELECT pg_catalog.count(pg_catalog.pg_advisory_xact_lock(lock_key))
             FROM (SELECT DISTINCT CASE WHEN pg_catalog.count(*) OVER () <= %2$d THEN token ELSE kiloshard.get_claim_lock(token) END AS lock_key
                     FROM k WHERE may_be_running ORDER BY 1) locks)"""
