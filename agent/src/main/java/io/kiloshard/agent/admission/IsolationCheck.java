@@ -71,7 +71,7 @@ public final class IsolationCheck {
   }
 
   /** An acknowledged part also holds the locks of its foreign key checks, which its fence omits. */
-  private static Footprint findFencedRows(PendingStatement statement) {
+  public static Footprint findFencedRows(PendingStatement statement) {
     Footprint footprint = statement.getFootprint();
     return statement.profile.statement.effects().hasFlag(Effects.Flag.OBSERVES_LOCKS)
         ? new Footprint(TableSet.ALL, footprint.buckets(), ShardCall.ANY_KEY)

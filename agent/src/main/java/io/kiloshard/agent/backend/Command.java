@@ -126,9 +126,9 @@ public final class Command {
   }
 
   public Command withSpool(SpoolFile file) {
-// The page cache needs all rows that list their partitions in one reply.
-WriteScope scope = statement == null ? null : statement.writeScope();
-spool = scope != null && !scope.partitionColumns().isEmpty() ? null : file;
+    // The page cache needs all rows that list their partitions in one reply.
+    WriteScope scope = statement == null ? null : statement.writeScope();
+    spool = scope != null && !scope.partitionColumns().isEmpty() ? null : file;
     return this;
   }
 

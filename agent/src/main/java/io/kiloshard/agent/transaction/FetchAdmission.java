@@ -1,10 +1,12 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.SqlText;
@@ -20,12 +22,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Takes a transaction's fetches through the bucket gate if their query calls a function that reads
  * the bucket's rows. A portal's own snapshot outlasts a move, but each query inside a VOLATILE
- * function takes a new one. Confined to the event loop.
+ * function takes a new one. A fetch with NOWAIT or SKIP LOCKED first passes the fences. Confined to
+ * the event loop.
  */
 final class FetchAdmission {
   private static final ShardStatement FIND_VOLATILE_FUNCTION =
@@ -35,7 +39,10 @@ final class FetchAdmission {
 
   private record Portal(BucketSet buckets, long holdBudgetMillis, List<String> functionNames) {}
 
+  private static final long FENCE_TIMEOUT_MILLIS = 5000;
+
   private final ShardResources shard;
+  private final Map<Integer, Footprint> fencedRowsById = new HashMap<>(0);
   private final Map<Integer, Portal> portalsById = new HashMap<>(0);
 
   FetchAdmission(ShardResources shard) {
@@ -45,6 +52,9 @@ final class FetchAdmission {
   /** {@code statement} must run under READ COMMITTED. */
   void recordPortal(PendingStatement statement, int portalId) {
     ShardStatement query = statement.profile.statement;
+    if (query.effects().hasFlag(Effects.Flag.OBSERVES_LOCKS)) {
+      fencedRowsById.put(portalId, IsolationCheck.findFencedRows(statement));
+    }
     if (statement.mayWrite()
         || query.effects().readTables() != null
             && !query.effects().hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)) {
@@ -75,10 +85,44 @@ final class FetchAdmission {
 
   void forgetPortal(int portalId) {
     portalsById.remove(portalId);
+    fencedRowsById.remove(portalId);
   }
 
   /** Runs {@code fetch}, or finishes {@code request} instead. */
   void admitFetch(PendingRequest request, int portalId, Supplier<CompletableFuture<Void>> fetch) {
+    Footprint rows = fencedRowsById.get(portalId);
+    if (rows == null || !shard.isolation().hasFence(rows)) {
+      passGate(request, portalId, fetch);
+      return;
+    }
+    var timeout =
+        shard
+            .runtime()
+            .getEventLoop()
+            .schedule(
+                () ->
+                    request.abort(
+                        shard.createOverloadError(
+                            "did not resolve a transaction within "
+                                + FENCE_TIMEOUT_MILLIS
+                                + " ms")),
+                FENCE_TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+    shard.restartOnFailure(
+        shard
+            .isolation()
+            .passFences(rows, request::isFinished)
+            .thenRun(
+                () -> {
+                  timeout.cancel(false);
+                  if (!request.isFinished()) {
+                    passGate(request, portalId, fetch);
+                  }
+                }));
+  }
+
+  private void passGate(
+      PendingRequest request, int portalId, Supplier<CompletableFuture<Void>> fetch) {
     Portal portal = portalsById.get(portalId);
     if (portal == null) {
       shard.restartOnFailure(fetch.get());

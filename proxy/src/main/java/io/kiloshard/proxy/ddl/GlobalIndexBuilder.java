@@ -60,6 +60,18 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
       SELECT attname, pg_catalog.format('%s.%I', typnamespace::regnamespace, typname)
         FROM bases JOIN pg_catalog.pg_type t ON t.oid = bases.typbasetype AND typtype <> 'd'""";
 
+  /** The columns whose type has a domain inside an array, a range or a composite type. */
+  private static final String NESTED_DOMAINS_QUERY =
+      """
+      WITH RECURSIVE parts AS (
+        SELECT attname, atttypid AS oid, false AS is_nested FROM pg_catalog.pg_attribute WHERE attrelid = $1::text::regclass
+        UNION
+        SELECT p.attname, part.oid, is_nested OR t.typtype <> 'd' FROM parts p JOIN pg_catalog.pg_type t USING (oid), LATERAL (
+          VALUES (t.typbasetype), (t.typelem)
+          UNION ALL SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid
+          UNION ALL SELECT rngsubtype FROM pg_catalog.pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part (oid))
+      SELECT DISTINCT attname FROM parts JOIN pg_catalog.pg_type USING (oid) WHERE is_nested AND typtype = 'd'""";
+
   /** Creates the local index, makes writes fill the outbox, and then adds the existing rows. */
   static CompletableFuture<Result> createIndex(
       DdlEngine engine, QueryContext context, DdlStatement.GlobalIndex statement) {
@@ -183,9 +195,13 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
   /** Replaces the global index of the same name, if there is one, once the new one is ready. */
   private CompletableFuture<?> buildIndex(Table table, Index local, boolean isConcurrent) {
     return readIncludedColumns(new TableName(table.name().schema(), local.name()))
-        .thenApply(
+        .thenCompose(
             included ->
-                GlobalIndexRules.defineIndex(table, local, included, getCatalog().version()))
+                readNestedDomainColumns(table)
+                    .thenApply(
+                        omitted ->
+                            GlobalIndexRules.defineIndex(
+                                table, local, included, omitted, getCatalog().version())))
         .thenCompose(
             index ->
                 GlobalIndexBackfill.findSplitValues(gateway, table, index.columns().getFirst())
@@ -239,6 +255,15 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                     .filter(column -> column[1][0] == 't')
                     .map(column -> new String(column[0], UTF_8))
                     .toList());
+  }
+
+  private CompletableFuture<List<String>> readNestedDomainColumns(Table table) {
+    return refreshGateway()
+        .executeOnAnyShard(
+            ShardCall.ofText(Access.READ, NESTED_DOMAINS_QUERY, table.name().toSql()))
+        .thenApply(
+            result ->
+                result.rows().decodeRows().stream().map(row -> new String(row[0], UTF_8)).toList());
   }
 
   private CompletableFuture<Result> registerIndex(

@@ -26,16 +26,25 @@ final class GlobalIndexRules {
 
   /**
    * Derives the global form of {@code index}. {@code number} makes its entry table's name unique.
+   *
+   * @param nestedDomainColumns those whose old values an entry could reject. The key ends before
+   *     the first of them
    */
   static GlobalIndex defineIndex(
-      Table table, Index index, List<String> includedColumns, long number) {
+      Table table,
+      Index index,
+      List<String> includedColumns,
+      List<String> nestedDomainColumns,
+      long number) {
     EscrowRules.checkGlobalIndex(table);
     List<String> primaryKey = table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of());
     // An entry's key decides its row's bucket, so that one agent at a time writes it.
     boolean needsShardKey = table.routingId() == null || !primaryKey.contains(table.routingId());
     List<String> columns =
         Stream.of(
-                index.getColumnNames().stream(),
+                index.getColumnNames().stream()
+                    .takeWhile(
+                        name -> !nestedDomainColumns.contains(name) || primaryKey.contains(name)),
                 primaryKey.stream(),
                 Stream.ofNullable(needsShardKey ? table.shardKey() : null))
             .flatMap(Function.identity())

@@ -3,7 +3,6 @@ package io.kiloshard.proxy.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -57,7 +56,7 @@ record ChooseRouteOperator(
     }
     long fetchSize = context.getFetchSize();
     if (fetchSize == 0) {
-      return failedFuture(createCursorError());
+      return failedFuture(new PartialFetchException());
     }
     // The error aborts the transaction, which releases the surplus locks.
     return operator
@@ -67,12 +66,6 @@ record ChooseRouteOperator(
             result ->
                 result.rows().rowCount() <= fetchSize
                     ? completedFuture(result)
-                    : failedFuture(createCursorError()));
-  }
-
-  private static SqlException createCursorError() {
-    return SqlException.unsupported(
-        "fetching part of a FOR UPDATE or FOR SHARE query with ORDER BY, LIMIT, OFFSET or a subquery is not supported across shards",
-        "Read the whole result without a cursor or fetch size, and bound it with LIMIT.");
+                    : failedFuture(new PartialFetchException()));
   }
 }

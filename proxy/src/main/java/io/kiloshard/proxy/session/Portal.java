@@ -12,10 +12,12 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.proxy.engine.PartialFetchException;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
 import java.util.Arrays;
 import java.util.List;
@@ -106,19 +108,33 @@ public final class Portal {
   }
 
   /**
-   * Starts a query without side effects, because PostgreSQL takes its snapshot at Bind. It returns
-   * no row yet.
+   * Starts a query, because PostgreSQL takes its snapshot at Bind. It returns no row yet. A query
+   * whose plan would lock its rows at once starts at its first Execute.
    */
   public CompletableFuture<?> takeSnapshot() {
     StatementText text = statement.getText();
     if (state != State.NEW || !text.isQuery()) {
       return DONE;
     }
-    if (CursorCommands.hasSideEffects(statement.analyzeText(session))) {
+    Analysis analysis = statement.analyzeText(session);
+    // PostgreSQL too starts a query with a write inside WITH only at its Execute.
+    if (!analysis.writes().isEmpty() || analysis.hasFeature(Analysis.Feature.WRITES_HOME)) {
       return DONE;
     }
     session.getTransaction().admitStatement(text, false);
-    return readRows(0, "FETCH");
+    return readRows(0, "FETCH")
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                return true;
+              }
+              SqlException error = SqlException.from(failure);
+              if (!(error instanceof PartialFetchException)) {
+                throw error;
+              }
+              state = State.NEW;
+              return false;
+            });
   }
 
   /**

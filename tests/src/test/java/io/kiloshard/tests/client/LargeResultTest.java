@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,26 @@ class LargeResultTest {
       assertThat(outcome).isEqualTo("53200");
       assertThat(queryLong(other, "SELECT count(*) FROM large_notes")).isEqualTo(100);
       executeSql(exporter, "ROLLBACK", "CLOSE ALL", declare.formatted(0));
+    }
+  }
+
+  @Test
+  void insertIntoAListedTableReturnsItsWideRows() throws SQLException {
+    String values =
+        IntStream.range(0, 40)
+            .mapToObj(number -> "(1, " + number + ", 7, repeat('x', 20000))")
+            .collect(Collectors.joining(", "));
+    try (Connection connection = CLUSTER.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE TABLE large_documents (id int, number int, author int, body text, PRIMARY KEY (id, number)) WITH (shard_key = 'id')",
+          "CREATE INDEX ON large_documents (author, number)",
+          "BEGIN");
+      assertThat(
+              queryRows(
+                  connection, "INSERT INTO large_documents VALUES " + values + " RETURNING *"))
+          .hasSize(40);
+      executeSql(connection, "COMMIT", "DROP TABLE large_documents");
     }
   }
 

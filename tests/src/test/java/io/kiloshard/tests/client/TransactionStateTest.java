@@ -16,6 +16,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a transaction sees and locks, beside another session. */
@@ -80,11 +82,26 @@ class TransactionStateTest {
         .endsWith(">20");
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-cursor-state.md")
-  void lockingPortalHasTheSnapshotOfItsBind() {
+  @ParameterizedTest
+  @ValueSource(strings = {"id = 1", "id > 0"})
+  void lockingPortalHasTheSnapshotOfItsBind(String condition) {
     // PostgreSQL skips a row that a later command of the transaction has changed.
-    assertThat(readPortalAfterUpdate("SELECT price FROM state_seats WHERE id = 1 FOR UPDATE"))
+    assertThat(
+            readPortalAfterUpdate(
+                "SELECT price FROM state_seats WHERE " + condition + " FOR UPDATE"))
+        .isEmpty();
+  }
+
+  @Test
+  void sortedLockingPortalReturnsNoError() {
+    assertThat(readPortalAfterUpdate("SELECT price FROM state_seats ORDER BY id FOR UPDATE"))
+        .noneMatch(message -> message.contains("0A000"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-cursor-state.md", withExceptions = AssertionError.class)
+  void sortedLockingPortalHasTheSnapshotOfItsBind() {
+    assertThat(readPortalAfterUpdate("SELECT price FROM state_seats ORDER BY id FOR UPDATE"))
         .isEmpty();
   }
 

@@ -69,7 +69,7 @@ class InterleavingTest {
 
   @Test
   void repeatableReadReusesAKeyThatItFreedInASavepoint() throws SQLException {
-executeSql(other, "BEGIN", "UPDATE savings SET visits = 1");
+    executeSql(other, "BEGIN", "UPDATE savings SET visits = 1");
     executeSql(holder, formatInsert(firstKey, "a"));
 
     String script =
@@ -82,10 +82,11 @@ executeSql(other, "BEGIN", "UPDATE savings SET visits = 1");
         () -> {
           String outcome = tryExecuteSql(holder, script);
           executeSql(holder, "COMMIT");
-          return outcome.equals("success"); });
-executeSql(other, "ROLLBACK");
+          return outcome.equals("success");
+        });
+    executeSql(other, "ROLLBACK");
 
-assertThat(queryLong(rival, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(secondKey);
+    assertThat(queryLong(rival, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(secondKey);
   }
 
   /** Each statement returns the first account's balance minus the second's. */

@@ -13,8 +13,10 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Future;
@@ -34,6 +36,40 @@ class IsolationTest {
   private final Bank bank = new Bank(cluster);
 
   IsolationTest() throws SQLException {}
+
+  @Test
+  void fetchSkipsNoRowOfATransactionThatHasReleasedAnotherRow() throws Exception {
+    String lockFirst = formatUpdate("savings", bank.getKey(0), 0);
+    String lockSecond = "SELECT id FROM accounts WHERE id = " + bank.getKey(1) + " FOR UPDATE";
+    try (Connection holder = bank.openConnection(0)) {
+      for (int index = 0; index < 20; index++) {
+        executeSql(holder, "BEGIN", lockFirst, lockSecond);
+        var isDeclared = new CompletableFuture<Boolean>();
+        Future<?> waiter =
+            bank.startTask(
+                1,
+                connection -> {
+                  try {
+                    executeSql(
+                        connection,
+                        "BEGIN",
+                        "DECLARE jobs CURSOR FOR " + lockSecond + " SKIP LOCKED");
+                  } finally {
+                    isDeclared.complete(true);
+                  }
+                  try (Statement statement = connection.createStatement()) {
+                    statement.execute(lockFirst + "; MOVE jobs");
+                    statement.getMoreResults();
+                    assertThat(statement.getUpdateCount()).isOne();
+                  }
+                  executeSql(connection, "ROLLBACK");
+                });
+        isDeclared.get();
+        executeSql(holder, "COMMIT");
+        waiter.get();
+      }
+    }
+  }
 
   @Test
   void acknowledgedCommitHoldsNoForeignKeyLock() throws SQLException {

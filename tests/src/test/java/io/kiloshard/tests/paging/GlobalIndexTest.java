@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -310,21 +311,46 @@ class GlobalIndexTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"level[] | {9}", "pair | (1,9)", "span | [8,9)"})
+  void valueThatViolatesItsNestedDomainGetsAnEntry(String type, String value) throws SQLException {
+    checkIndexOnNestedDomain(type, value, "id");
+  }
+
   @Test
-  @ExpectedToFail("journal/bug-global-index-loses-rows.md")
-  void arrayElementThatViolatesItsDomainGetsAnEntry() throws SQLException {
-    Sql.executeSql(connection, "CREATE SCHEMA arrays");
+  @ExpectedToFail(
+      value = "journal/bug-global-index-loses-rows.md",
+      withExceptions = SQLException.class)
+  void primaryKeyThatViolatesItsNestedDomainGetsAnEntry() throws SQLException {
+    checkIndexOnNestedDomain("level[]", "{9}", "id, levels");
+  }
+
+  private void checkIndexOnNestedDomain(String type, String value, String primaryKey)
+      throws SQLException {
+    Sql.executeSql(connection, "CREATE SCHEMA nested");
     try {
       Sql.executeSql(
           connection,
-          "CREATE DOMAIN arrays.level AS int",
-          "CREATE TABLE arrays.tickets (id int PRIMARY KEY, merchant int NOT NULL, levels arrays.level[] NOT NULL) WITH (shard_key = 'id')",
-          "INSERT INTO arrays.tickets VALUES (1, 1, '{9}')",
-          "ALTER DOMAIN arrays.level ADD CHECK (VALUE < 5) NOT VALID",
-          "SET statement_timeout = '5s'",
-          "CREATE INDEX CONCURRENTLY ON arrays.tickets (merchant, levels) WITH (global = true)");
+          "CREATE DOMAIN nested.level AS int",
+          "CREATE TYPE nested.pair AS (id int, level nested.level)",
+          "CREATE TYPE nested.span AS RANGE (subtype = nested.level)",
+          "CREATE TABLE nested.tickets (id int, merchant int NOT NULL, levels nested.%s NOT NULL, PRIMARY KEY (%s)) WITH (shard_key = 'id')"
+              .formatted(type, primaryKey),
+          "INSERT INTO nested.tickets VALUES (1, 1, '%s')".formatted(value),
+          "ALTER DOMAIN nested.level ADD CHECK (VALUE < 5) NOT VALID",
+          "SET statement_timeout = '" + (primaryKey.equals("id") ? 60 : 5) + "s'",
+          "CREATE INDEX CONCURRENTLY by_levels ON nested.tickets (merchant, levels) WITH (global = true)");
+
+      assertAllRowsGetEntries("by_levels", 1);
+      assertThat(
+              Sql.queryRows(
+                  connection,
+                  "SELECT levels::text FROM nested.tickets WHERE merchant = 1 ORDER BY id LIMIT 5"))
+          .containsExactly(List.of(value));
     } finally {
-      Sql.executeSql(connection, "RESET statement_timeout", "DROP SCHEMA arrays CASCADE");
+      Sql.executeSql(connection, "RESET statement_timeout", "DROP SCHEMA nested CASCADE");
     }
   }
 

@@ -31,9 +31,10 @@ final class OrderedInserts {
           "INSERT INTO events VALUES (%d, 1), (%d, 2)".formatted(firstBuyer, secondBuyer),
           "CREATE INDEX ON events (merchant, id) " + indexOptions);
       try {
-        // Planning would wait for the lock, and a first lease or a recent cross-shard commit would make the query run again.
-String sql = query.formatted(firstBuyer, secondBuyer);
-queryRows(reader, sql.replace("merchant = 1", "merchant = 2"));
+        // Planning would wait for the lock, and a first lease or a recent cross-shard commit would
+        // make the query run again.
+        String sql = query.formatted(firstBuyer, secondBuyer);
+        queryRows(reader, sql.replace("merchant = 1", "merchant = 2"));
         Thread.sleep(700);
         // A query also locks the child table, and an INSERT does not.
         executeSql(
@@ -41,8 +42,7 @@ queryRows(reader, sql.replace("merchant = 1", "merchant = 2"));
             "CREATE TABLE public.gate () INHERITS (public.events)",
             "GRANT ALL ON public.gate TO PUBLIC");
         executeSql(shard, "BEGIN", "LOCK public.gate");
-        var read =
-            new FutureTask<>(() -> queryRows(reader, sql));
+        var read = new FutureTask<>(() -> queryRows(reader, sql));
         Thread.startVirtualThread(read);
         Polling.waitUntil("the query waits", cluster::hasLockWaiter);
         Thread.sleep(100);

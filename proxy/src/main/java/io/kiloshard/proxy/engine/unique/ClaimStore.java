@@ -136,7 +136,8 @@ public final class ClaimStore {
             "%s AND %s = k.shard_key OFFSET 0)"
                 .formatted(search, KeySql.formatShardKey(table, "t")));
     // A subtransaction has a higher ID than its parent, and a snapshot lists only the parent.
-findCommittedRow = createStatement(
+    findCommittedRow =
+        createStatement(
             Access.READ,
             table.name(),
             """
