@@ -142,6 +142,7 @@ public final class ShardRequestCodec {
             .setHoldsAllCommits(reserve.holdsAllCommits())
             .setOrdersAllCommits(reserve.ordersAllCommits())
             .setExportsSnapshot(reserve.exportsSnapshot())
+            .setIsSerializable(reserve.isSerializable())
             .setTimeoutMillis(reserve.timeoutMillis());
     encodeTableSet(reserve.tables(), builder::setTables);
     return builder.build();
@@ -155,6 +156,7 @@ public final class ShardRequestCodec {
         reserve.getHoldsAllCommits(),
         reserve.getOrdersAllCommits(),
         reserve.getExportsSnapshot(),
-        reserve.getTimeoutMillis());
+        reserve.getTimeoutMillis(),
+        reserve.getIsSerializable());
   }
 }

@@ -21,6 +21,9 @@ public interface IsolationHost {
     /** Whether the snapshot may have rows of buckets that the shard does not own. */
     boolean maySeeForeignRows();
 
+    /** Ends the export once its only reader has imported the snapshot. */
+    default void endExport() {}
+
     void release();
   }
 
@@ -35,4 +38,7 @@ public interface IsolationHost {
   void finishPrepared(PreparedName name, Decision decision);
 
   CompletableFuture<SnapshotLease> leaseSnapshot();
+
+  /** The same for a SERIALIZABLE reader. Fails if the shard has no backend to spare. */
+  CompletableFuture<SnapshotLease> leaseSerializableSnapshot();
 }

@@ -262,10 +262,13 @@ public final class ShardIsolation {
    * every transaction that a client may have seen. This round never waits for another cut.
    */
   public CompletableFuture<ShardReply> reserveCut(ReserveCut request, Object origin) {
-    if (refusesTransactionCuts && Cuts.isForTransaction(request)) {
+    if (refusesTransactionCuts && (request.isSerializable() || Cuts.isForTransaction(request))) {
       return completedFuture(new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE));
     }
     Cut cut = cuts.createCut(request, origin);
+    if (request.isSerializable()) {
+      return exportSerializableSnapshot(cut);
+    }
     CompletableFuture<Void> passed =
         awaitReachable(
             listFences(Footprint.ofTables(request.tables())),
@@ -306,6 +309,14 @@ public final class ShardIsolation {
           }
           return Completed.ofCommand("", 0);
         });
+  }
+
+  /** Called once the transaction of {@code cutId} has imported its snapshot. */
+  public void recordImport(long cutId) {
+    Cut cut = cuts.findCut(cutId);
+    if (cut != null && cut.lease != null) {
+      cut.lease.endExport();
+    }
   }
 
   public boolean hasCut(long cutId) {
@@ -371,6 +382,22 @@ public final class ShardIsolation {
     if (recentTimestamps.size() > MAX_RECENT_DECISION_COUNT) {
       recentTimestamps.pollFirstEntry();
     }
+  }
+
+  /** The transaction uses one shard, so its snapshots need not agree, and no commit is held. */
+  private CompletableFuture<ShardReply> exportSerializableSnapshot(Cut cut) {
+    return finishRound(
+        cut,
+        passAllFences()
+            .thenAccept(cut.unresolvedWrites::addAll)
+            .thenCompose(_ -> host.leaseSerializableSnapshot())
+            .thenAccept(lease -> adoptLease(cut, lease))
+            .thenCompose(_ -> exportSnapshot(cut)),
+        () -> {
+          cut.isTaken = true;
+          cut.endHold();
+          return Completed.ofCommand(ReserveCut.SERIALIZABLE_TAG, 0);
+        });
   }
 
   private static void adoptLease(Cut cut, SnapshotLease lease) {

@@ -342,7 +342,10 @@ final class PinnedBackend {
     String snapshotName = statement.getSnapshotName();
     if (snapshotName != null && !hasImportedSnapshot) {
       hasImportedSnapshot = true;
-      commands.add(new Command(SET_REPEATABLE_READ));
+      Participation participation = statement.request.transaction();
+      if (participation == null || participation.isolation() != Isolation.SERIALIZABLE) {
+        commands.add(new Command(SET_REPEATABLE_READ));
+      }
       commands.add(Command.ofUnprepared("SET TRANSACTION SNAPSHOT '" + snapshotName + "'"));
     }
     if (statement.mayWrite() && statement.awaitsSnapshot()) {

@@ -6,6 +6,7 @@ import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.IsolationHost;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
@@ -23,10 +24,16 @@ public final class RuntimeIsolationHost implements IsolationHost {
 
   private final ShardRuntime runtime;
   private final SnapshotExporter exporter;
+  private final SerializableExporter serializableExporter;
 
   public RuntimeIsolationHost(ShardRuntime runtime, BackendPool pool) {
     this.runtime = runtime;
     exporter = new SnapshotExporter(pool, runtime.getGate());
+    serializableExporter =
+        new SerializableExporter(
+            pool,
+            runtime.getGate(),
+            runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
   }
 
   /** Lets other agents ask for the decisions of this agent's shards. */
@@ -101,5 +108,10 @@ public final class RuntimeIsolationHost implements IsolationHost {
   @Override
   public CompletableFuture<SnapshotLease> leaseSnapshot() {
     return exporter.leaseSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<SnapshotLease> leaseSerializableSnapshot() {
+    return serializableExporter.leaseSnapshot();
   }
 }

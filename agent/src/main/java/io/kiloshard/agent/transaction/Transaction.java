@@ -544,6 +544,13 @@ public final class Transaction extends TransactionPart {
         command,
         (reply, stale) -> {
           if (!stale) {
+            Participation participation = statement.request.transaction();
+            if (participation != null
+                && participation.cutId() != 0
+                && reply instanceof Completed
+                && backend.getPid() != 0) {
+              shard.isolation().recordImport(participation.cutId());
+            }
             if (reply instanceof Completed batch
                 && batch.portalId() != 0
                 && ticket != null

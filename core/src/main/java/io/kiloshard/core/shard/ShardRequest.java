@@ -230,6 +230,8 @@ public sealed interface ShardRequest {
    * @param exportsSnapshot if false, commits stay held until the cut's statements have their
    *     snapshots
    * @param timeoutMillis after which the shard gives up a cut that still holds commits
+   * @param isSerializable whether the shard only exports a snapshot for one SERIALIZABLE
+   *     transaction, with no second round. The reply then has {@link #SERIALIZABLE_TAG}
    */
   record ReserveCut(
       int shardId,
@@ -238,8 +240,16 @@ public sealed interface ShardRequest {
       boolean holdsAllCommits,
       boolean ordersAllCommits,
       boolean exportsSnapshot,
-      int timeoutMillis)
-      implements ShardRequest {}
+      int timeoutMillis,
+      boolean isSerializable)
+      implements ShardRequest {
+    /** The agent of an earlier release replies without it. */
+    public static final String SERIALIZABLE_TAG = "SERIALIZABLE";
+
+    public static ReserveCut ofSerializable(int shardId, long cutId) {
+      return new ReserveCut(shardId, cutId, TableSet.EMPTY, false, false, false, 0, true);
+    }
+  }
 
   /** The second round: the cut gets exactly the cross-shard commits below {@code timestamp}. */
   record TakeCut(int shardId, long cutId, long timestamp) implements ShardRequest {}

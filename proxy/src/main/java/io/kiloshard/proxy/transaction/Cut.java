@@ -25,6 +25,10 @@ public final class Cut {
     return id;
   }
 
+  List<Integer> getShardIds() {
+    return shardIds;
+  }
+
   void addReader() {
     readerCount++;
   }

@@ -36,7 +36,14 @@ public final class CutExport {
                         transport,
                         List.of(
                             new ReserveCut(
-                                shardId, copy.getId(), tables, false, false, true, TIMEOUT_MILLIS),
+                                shardId,
+                                copy.getId(),
+                                tables,
+                                false,
+                                false,
+                                true,
+                                TIMEOUT_MILLIS,
+                                false),
                             new TakeCut(shardId, copy.getId(), LOWEST_TIMESTAMP),
                             // This succeeds only if the hold has lasted.
                             new TakeCut(shardId, held.getId(), LOWEST_TIMESTAMP)))

@@ -44,6 +44,7 @@ public record CutRequest(
         holdsAllCommits && (isHeld || heldShardIds.isEmpty()),
         /* ordersAllCommits= */ true,
         !isHeld,
-        (isBrief ? 0 : timeoutMillis) + (isHeld ? holdMillis : 0));
+        (isBrief ? 0 : timeoutMillis) + (isHeld ? holdMillis : 0),
+        /* isSerializable= */ false);
   }
 }

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The proxy's state of a distributed transaction: its participants and savepoints. */
 public final class Transaction {
   private static final String READ_ONLY_SETTING = "default_transaction_read_only";
+  private static final String DEFERRABLE_SETTING = "default_transaction_deferrable";
 
   private record Savepoint(int creationIndex, @Nullable Catalog stagedCatalog, long changeCount) {}
 
@@ -143,6 +144,9 @@ public final class Transaction {
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
     if (newIsolation != isolation) {
+      if (snapshot != null) {
+        snapshot.release(0);
+      }
       isolation = newIsolation;
       snapshot = createSnapshot();
     }
@@ -230,6 +234,9 @@ public final class Transaction {
       SessionSettings currentSettings,
       Function<Participation, ShardRequest> requestFactory) {
     TransactionSnapshot current = snapshot;
+    if (current != null && currentSettings.getValues().containsKey(DEFERRABLE_SETTING)) {
+      current.discardUnusedExports();
+    }
     return current == null
         ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
         : Futures.callSafely(

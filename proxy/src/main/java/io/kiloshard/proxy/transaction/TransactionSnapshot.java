@@ -6,12 +6,14 @@ import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.transport.ShardClient;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot of a transaction above READ COMMITTED: a cut of all shards, or the snapshot of the
- * one shard that the transaction may then use. SERIALIZABLE always has the latter.
+ * one shard that the transaction may then use. SERIALIZABLE always has the latter, which every
+ * shard exports if the first query uses none.
  */
 final class TransactionSnapshot {
   private static final int NO_SHARD = -1;
@@ -21,6 +23,10 @@ final class TransactionSnapshot {
   private @Nullable ShardStatement firstStatement;
   private @Nullable CompletableFuture<Cut> cut;
   private long cutId;
+
+  /** The shards that have exported a snapshot for SERIALIZABLE. */
+  private List<Integer> exportingShardIds = List.of();
+
   private int localShardId = NO_SHARD;
   private boolean isReleased;
 
@@ -31,13 +37,25 @@ final class TransactionSnapshot {
 
   /** Returns 0 unless the snapshot is a cut. */
   long getCutId() {
-    return cutId;
+    return isolation == Isolation.SERIALIZABLE && !exportingShardIds.contains(localShardId)
+        ? 0
+        : cutId;
   }
 
   /** Takes the snapshot for a statement that has used no shard. */
   CompletableFuture<?> takeCut() {
-    if (isolation == Isolation.SERIALIZABLE || localShardId != NO_SHARD || isReleased) {
+    if (localShardId != NO_SHARD || isReleased) {
       return CompletableFuture.allOf();
+    }
+    if (cut == null && isolation == Isolation.SERIALIZABLE) {
+      cut =
+          SerializableSnapshots.exportSnapshots(client)
+              .thenApply(
+                  taken -> {
+                    cutId = taken.getId();
+                    exportingShardIds = taken.getShardIds();
+                    return taken;
+                  });
     }
     if (cut == null || cut.isCompletedExceptionally()) {
       cut =
@@ -84,8 +102,19 @@ final class TransactionSnapshot {
     if (localShardId != NO_SHARD && localShardId != shardId) {
       throw createSecondShardError();
     }
+    if (cut != null && localShardId == NO_SHARD) {
+      cut.thenAccept(taken -> taken.retainShards(List.of(shardId)));
+    }
     localShardId = shardId;
     return CompletableFuture.allOf();
+  }
+
+  /** PostgreSQL imports no snapshot into a READ ONLY DEFERRABLE transaction. */
+  void discardUnusedExports() {
+    if (isolation == Isolation.SERIALIZABLE && localShardId == NO_SHARD && cut != null) {
+      exportingShardIds = List.of();
+      cut.thenAccept(taken -> taken.retainShards(List.of()));
+    }
   }
 
   /** Lets a transaction whose first request was refused start on another shard. */

@@ -202,10 +202,63 @@ class TransactionStateTest {
     executeSql(connection, "ROLLBACK", "DROP TABLE state_rates");
   }
 
+  /** The number of transactions exceeds the snapshots that a shard exports at once. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1",
+        "SELECT set_config('app.tenant', '1', true)",
+        "SELECT 1; SAVEPOINT nested",
+        "SET TRANSACTION READ ONLY; SELECT 1"
+      })
+  void serializableTakesItsSnapshotAtQueryWithoutTable(String start) throws SQLException {
+    for (int id = 1; id <= 20; id++) {
+      executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE", start);
+      executeSql(rival, "UPDATE state_seats SET price = 2 WHERE id = " + id);
+      assertThat(queryLong(connection, "SELECT price FROM state_seats WHERE id = " + id)).isOne();
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT current_setting('transaction_isolation'), price FROM state_seats WHERE id = "
+                      + id))
+          .containsExactly(List.of("serializable", "1"));
+      executeSql(connection, "COMMIT");
+    }
+  }
+
   @Test
-  @ExpectedToFail("journal/bug-serializable-snapshot-is-late.md")
-  void serializableTakesItsSnapshotAtQueryWithoutTable() throws SQLException {
-    executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 1");
+  void serializableWithImportedSnapshotRejectsWriteSkew() throws SQLException {
+    executeSql(
+        connection, "CREATE TABLE state_shifts (id int, doctor int) WITH (shard_key = 'id')");
+    try {
+      for (Connection session : List.of(connection, rival)) {
+        executeSql(
+            session,
+            "BEGIN ISOLATION LEVEL SERIALIZABLE",
+            "SELECT 1",
+            "SELECT count(*) FROM state_shifts WHERE id = 1",
+            "INSERT INTO state_shifts VALUES (1, 1)");
+      }
+      executeSql(connection, "COMMIT");
+      assertThat(tryExecuteSql(rival, "COMMIT")).isEqualTo("40001");
+    } finally {
+      executeSql(rival, "ROLLBACK");
+      executeSql(connection, "ROLLBACK", "DROP TABLE state_shifts");
+    }
+  }
+
+  @Test
+  void deferrableTransactionReadsAfterQueryWithoutTable() throws SQLException {
+    executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE", "SELECT 1");
+    assertThat(queryLong(connection, "SELECT price FROM state_seats WHERE id = 1")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-serializable-snapshot-is-late.md",
+      withExceptions = AssertionError.class)
+  void deferrableTransactionTakesItsSnapshotAtQueryWithoutTable() throws SQLException {
+    executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE", "SELECT 1");
     executeSql(rival, "UPDATE state_seats SET price = 2");
     assertThat(queryLong(connection, "SELECT price FROM state_seats WHERE id = 1")).isOne();
   }

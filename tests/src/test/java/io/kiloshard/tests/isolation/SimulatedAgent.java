@@ -237,6 +237,11 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
   }
 
   @Override
+  public CompletableFuture<SnapshotLease> leaseSerializableSnapshot() {
+    return leaseSnapshot();
+  }
+
+  @Override
   public CompletableFuture<SnapshotLease> leaseSnapshot() {
     return completedFuture(
         new SnapshotLease() {
