@@ -16,6 +16,7 @@ import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.command.SessionCall;
+import io.kiloshard.sql.rewrite.UntypedKeys;
 import io.kiloshard.sql.syntax.Lexer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ final class SessionFunctions {
 
   private static String getArgumentTemplate(SessionCall call, int index) {
     return switch (call.kind()) {
-      case NEXT_ID -> "kiloshard.get_bucket(%s)";
+      case NEXT_ID -> "kiloshard.get_bucket(%s) AS " + UntypedKeys.ID_BUCKET_ALIAS;
       case NEXT_IDS -> "(%s)::int4";
       case SET_CONFIG -> index < 2 ? "(%s)::text" : "(%s)::bool";
       case CURRENT_SETTING -> index < 1 ? "(%s)::text" : "(%s)::bool";

@@ -1,6 +1,7 @@
 package io.kiloshard.sql.plan;
 
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
@@ -8,13 +9,19 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Insert;
-import io.kiloshard.sql.syntax.Modification;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,10 +38,16 @@ public final class ReferenceWritePlan {
   private final List<String> shippedNames;
 
   private final String homeSql;
+  private final boolean isInQuery;
 
-  public ReferenceWritePlan(Analysis analysis, Table table) {
-    this.table = table;
-    Statement statement = analysis.root().getStatement();
+  /**
+   * {@code write} is the outermost block, or the result of {@link
+   * ReferenceEntries#findWriteInQuery}.
+   */
+  public ReferenceWritePlan(Analysis analysis, Block write, int visibleColumnCount) {
+    table = requireNonNull(write.findWrittenTable());
+    isInQuery = write != analysis.root();
+    Statement statement = write.getStatement();
     isInsert = statement instanceof Insert;
     List<String> storedNames = table.listStoredColumnNames();
     keyNames = table.requirePrimaryKey().getColumnNames();
@@ -59,18 +72,60 @@ public final class ReferenceWritePlan {
             ? storedNames
             : Stream.concat(keyNames.stream(), assignedNames.stream()).distinct().toList();
     checkSupported(analysis);
-    boolean hasReturning =
-        !(statement instanceof Insert insert
-                ? insert.returning()
-                : ((Modification) statement).returning())
-            .isEmpty();
-    String qualifier = analysis.root().getSources().getFirst().getQualifier();
-    homeSql =
+    String qualifier = write.getSources().getFirst().getQualifier();
+    String writeSql =
         statement.span().getText(analysis.sql())
-            + (hasReturning ? ", " : " RETURNING ")
+            + (write.getItems().isEmpty() ? " RETURNING " : ", ")
             + shippedNames.stream()
                 .map(name -> formatShippedValue(qualifier, name))
                 .collect(joining(", "));
+    homeSql = isInQuery ? formatQuery(analysis, write, writeSql, visibleColumnCount) : writeSql;
+  }
+
+  /**
+   * Returns the client's query, whose rows are followed by those that {@code write} has changed.
+   */
+  private String formatQuery(
+      Analysis analysis, Block write, String writeSql, int visibleColumnCount) {
+    String sql = analysis.sql();
+    Statement query = analysis.root().getStatement();
+    CommonTable entry = ReferenceEntries.findEntry(analysis, write).orElseThrow();
+    List<String> outputNames = write.getOutputNames();
+    int columnCount = outputNames.size() + shippedNames.size();
+    var splicer = new Splicer(sql);
+    int entryStart = entry.span().start();
+    splicer.insertText(
+        entryStart + (sql.startsWith(",", entryStart) ? "," : "WITH").length(),
+        " kiloshard_write (%s) AS (%s),"
+            .formatted(formatRange(0, columnCount, index -> "c" + index), writeSql));
+    splicer.replaceSpan(
+        entry.bodySpan(),
+        "(SELECT %s FROM kiloshard_write)"
+            .formatted(
+                formatRange(
+                    0,
+                    outputNames.size(),
+                    index -> "c" + index + " AS " + quoteIdentifier(outputNames.get(index)))));
+    int withEnd = query.with().getLast().bodySpan().end();
+    return "%s SELECT *, %s, false FROM (%s) kiloshard_query UNION ALL SELECT %s%s, true FROM kiloshard_write"
+        .formatted(
+            splicer.renderSpan(new Span(query.span().start(), withEnd)),
+            formatRange(0, shippedNames.size(), _ -> "NULL"),
+            sql.substring(withEnd, query.span().end()),
+            "NULL, ".repeat(visibleColumnCount),
+            formatRange(outputNames.size(), columnCount, index -> "c" + index));
+  }
+
+  private static String formatRange(int startIndex, int endIndex, IntFunction<String> formatter) {
+    return IntStream.range(startIndex, endIndex).mapToObj(formatter).collect(joining(", "));
+  }
+
+  /**
+   * Tests whether {@link #getHomeSql} returns the rows of a query and then the changed rows. One
+   * more column is true for the latter.
+   */
+  public boolean isInQuery() {
+    return isInQuery;
   }
 
   /** Returns the client's statement, with {@link #getColumnCount} more entries in RETURNING. */

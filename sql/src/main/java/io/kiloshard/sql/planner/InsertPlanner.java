@@ -132,6 +132,7 @@ final class InsertPlanner {
         table,
         values,
         types,
+        statement.countColumns(),
         Invalidation.planInvalidation(analysis, statement.description())
             .withRowTarget(RowTargets.findTarget(analysis, types)),
         cellQueries,

@@ -7,7 +7,10 @@ import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.LockedRows;
+import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
@@ -18,6 +21,7 @@ import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
 import io.kiloshard.sql.plan.RouteNode;
+import io.kiloshard.sql.plan.SeparateStepsNode;
 import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.rewrite.TimeDefaults;
@@ -26,6 +30,7 @@ import io.kiloshard.sql.rewrite.UntypedKeys;
 import io.kiloshard.sql.rewrite.WriteGuard;
 import io.kiloshard.sql.syntax.Insert;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +43,16 @@ record NodePlanner(StatementPlanner planner) {
 
   /** Returns the planning of {@code statement}, and asks no shard before that. */
   Supplier<Plan> matchStatement(ParsedStatement statement) {
-    return UntypedKeys.listCalls(statement.getAnalysis()).isEmpty()
-        ? matchTypedKeys(statement)
-        : () -> planUntypedKeys(statement);
+    Supplier<Plan> planning =
+        UntypedKeys.listCalls(statement.getAnalysis()).isEmpty()
+            ? matchTypedKeys(statement)
+            : () -> planUntypedKeys(statement);
+    return () -> {
+      Plan plan = planning.get();
+      return LockedRows.hasIndependentTargets(statement.getAnalysis())
+          ? plan.withRoot(new SeparateStepsNode(plan.root()))
+          : plan;
+    };
   }
 
   private Plan planUntypedKeys(ParsedStatement statement) {
@@ -155,9 +167,11 @@ record NodePlanner(StatementPlanner planner) {
 
   private static PlanNode createUnsplitNode(TypedStatement statement) {
     Analysis analysis = statement.analysis();
-    Table target = analysis.findTarget();
+    Block write =
+        Objects.requireNonNullElse(ReferenceEntries.findWriteInQuery(analysis), analysis.root());
+    Table target = write.findWrittenTable();
     if (target != null && target.kind() == Table.Kind.REFERENCE) {
-      var statements = new ReferenceWritePlan(analysis, target);
+      var statements = new ReferenceWritePlan(analysis, write, statement.countColumns());
       ShardStatement home =
           ShardStatement.ofTableWrite(
                   target, statements.getHomeSql(), statement.getParameterTypes())

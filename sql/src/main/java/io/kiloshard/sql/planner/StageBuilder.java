@@ -1,5 +1,7 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.plan.AtomicNode;
@@ -9,9 +11,11 @@ import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.SqlTemplate;
+import io.kiloshard.sql.plan.TranslateErrorNode;
 import io.kiloshard.sql.plan.WithNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Plans a statement as a series of other statements in one transaction, each with its own plan. */
@@ -32,6 +36,14 @@ final class StageBuilder {
                       columns.stream().limit(columnCount).map(ResultColumn::name).toList(),
                       Intermediate::formatColumn),
                   Intermediate.formatRelation(columns, firstParameterIndex));
+    }
+
+    /**
+     * Returns the columns from {@code startIndex} to before {@code endIndex} as a result of their
+     * own.
+     */
+    Rows selectColumns(int startIndex, int endIndex) {
+      return new Rows(columns.subList(startIndex, endIndex), firstParameterIndex + startIndex);
     }
 
     String formatQuery() {
@@ -65,6 +77,15 @@ final class StageBuilder {
     Plan plan = planner.planPart(new SqlTemplate(sql).renderSql(), parameterTypes);
     isReusable &= plan.isReusable();
     return plan.root();
+  }
+
+  /** Plans a statement that fails with {@code error} if {@code query} has a row. */
+  PlanNode planRowCheck(String query, Supplier<SqlException> error) {
+    // A scalar subquery fails if it has several rows.
+    return new TranslateErrorNode(
+        failure -> failure.hasSqlState(SqlState.CARDINALITY_VIOLATION) ? error.get() : failure,
+        planStatement(
+            "SELECT WHERE (SELECT false FROM (" + query + ") conflicts, (VALUES (1), (2)) pair)"));
   }
 
   Rows addQuery(String sql) {
