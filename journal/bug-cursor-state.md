@@ -13,7 +13,11 @@ Found by model testers. Cases: `clients/driver_cursor_sees_later_writes`, `pagin
 **Wrong guess.** Converting every text from the old settings to the new ones. A later statement brings the new settings to the cursor's backend, so its batches can have either, and only
 an ISO text means the same under both.
 
-**Still open.** A named portal that locks rows or calls a writing function still takes its snapshot at its first Execute. Starting it earlier would refuse sorted locking queries that work today.
-`TransactionStateTest.lockingPortalHasTheSnapshotOfItsBind` shows it, and is expected to fail.
+**Locking portals.** A named portal that locks rows or calls a writing function starts at its Bind too, as DECLARE does. If its plan cannot fetch on demand, the start is dropped
+and the first Execute runs it. A FETCH with NOWAIT or SKIP LOCKED passed no fence, and so skipped the row of a transaction that had already released a row on another shard.
+It now passes them: `IsolationTest.fetchSkipsNoRowOfATransactionThatHasReleasedAnotherRow`.
 
-**Tests.** `TransactionStateTest.namedPortalHasTheSnapshotOfItsBind`, and `cursor-effects.sql` in `WriteScriptTest`.
+**Still open.** A portal that calls `nextval`, or locks rows of several shards with ORDER BY, LIMIT or a subquery, takes its snapshot at its first Execute. The latter needs
+a merge that locks each row only when it is fetched. `TransactionStateTest.sortedLockingPortalHasTheSnapshotOfItsBind` is expected to fail.
+
+**Tests.** `TransactionStateTest.namedPortalHasTheSnapshotOfItsBind` and `lockingPortalHasTheSnapshotOfItsBind`, and `cursor-effects.sql` in `WriteScriptTest`.

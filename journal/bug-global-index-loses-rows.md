@@ -10,5 +10,7 @@ Found by a model tester: `paging/global_index_loses_rows`, `paging/global_index_
 
 - **Test.** `GlobalIndexTest`.
 - **Cost.** The feed finds a row by the key's columns of built-in types only, and filters by the others.
-- **Open.** A domain inside an array, range or composite key column still rejects such a value. That index's build does not end, or its shard lags until the row is
-  corrected. Pages stay right. `GlobalIndexTest.arrayElementThatViolatesItsDomainGetsAnEntry` shows it.
+- **Nested domains.** An array, range or composite type that contains a domain has no base type to store instead, and every input function checks the domain. An entry's key
+  therefore ends before such a column, and continues with the primary key. Pages that sort by that column use the local indexes.
+- **Open.** Such a column in the primary key must stay in the key, and still rejects an old value. That index's build does not end, or its shard lags until the row is
+  corrected. Pages stay right. `GlobalIndexTest.primaryKeyThatViolatesItsNestedDomainGetsAnEntry` shows it.

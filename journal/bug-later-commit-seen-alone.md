@@ -1,45 +1,51 @@
-# A statement sees a later commit and misses an earlier one (K3)
+# A statement saw a later commit and missed an earlier one (K3)
 
 **Found by** the manual, and confirmed by a model tester. Case: `concurrency/known_k3_later_commit_seen_alone`.
 
-**Symptom.** One client writes shard A and then shard B. A READ COMMITTED query of both shows only the second write: 30 of 6,012 reads in the case.
+**Symptom.** One client writes shard A and then shard B. A READ COMMITTED query of both showed only the second write: 30 of 6,012 reads in the case.
 
-**Cause.** Shards take their snapshots at different times, and `CommitHistory.measureQuietNanos` reports only commits that span shards or steps.
+**Cause.** Shards take their snapshots at different times. Validation counted only commits that span shards or steps, and a statement's cut let the others pass.
 
-**Fix.** None yet. Reporting every commit on the statement's tables is exact, but under steady writes it sends nearly every merchant page to a cut of all shards. The design below
-is reasoned only. Nothing was built, because its effect on the main job could not be measured.
+## Fix
 
-**Test.** `InterleavingTest.readSeesNoLaterCommitWithoutTheEarlierOne`, expected to fail.
+A statement misses only commits that were acknowledged after its start. A commit that follows such an acknowledgement therefore *began* after that start too.
+So each reply has the age of the newest commit that it can have seen, measured from the commit's arrival at the agent.
 
-## Design
+| Step | Rule |
+|---|---|
+| Relevant commits | Those on the call's tables and buckets (`CommitHistory`), without the writes that are queued or in the read's own batch. For one listing, only those that change it (`CommitStarts`) |
+| Cached rows | A listing keeps the newest start among its queries and applied rows. An agent that has the whole page compares it with the page's arrival, without the network's delay |
+| Check again | If one reply is too new, `CommitOrderCheck` asks the other shards whether their rows have had a commit. A page is read again instead, since that is usually one message |
+| Cut | Every statement's cut holds new commits on its tables, from its reservation to its snapshot |
 
-A result is right if there is one instant at which every shard's *relevant* rows were as it read them. Then it has a commit only with all that were acknowledged before
-that one began. Steps 2 and 3 are two cheap proofs of such an instant, and only a statement that fails both needs step 4.
+The new fields are optional. While an agent or a proxy of 593509b0 is involved, its statements are validated as before.
 
-**1. Count only relevant commits.** A commit is relevant if it can change the rows that the call selects.
+**Tests.** `InterleavingTest.statementSeesNoLaterCommitWithoutTheEarlierOne`, and `queryShowsNoCommitWithoutTheEarlierOnes` in `PageCacheTest` and `SharedPageCacheTest`.
+The earlier test wrote one row directly on a shard, which no agent can observe.
 
-| Call | Relevant commits | Source |
-|---|---|---|
-| Shard keys or IDs, such as `id IN (…)` | Those in its buckets, on its tables | `CommitTimes`, which already has the local commits. Add the recent key hashes if buckets are too coarse |
-| One listing, such as `merchant_id = $1`, cached or not | Those that change the listing, or invalidate its table | The commit observer knows each write's partitions. It needs the last time for each hash of a partition, in a fixed array for each table, and the commits in progress |
-| Any other | All on its tables | `CommitTimes` |
+## Cost
 
-A write whose partitions are unknown counts for all listings. The reply gets a second duration beside `quietNanos`; a reply without it is accepted, for rolling restarts.
+`bench run` with 8 shards on 32 cores, 300,000 orders and 256 connections in a closed loop; three alternating runs of 6 s each. No run had an error or a wrong answer.
+The host's other tenants disturbed the runs with the shared cache, and the low runs of `checkout`. Cuts are counted over 15 s, with the warm-up.
 
-**2. Accept at once if no shard reports a relevant commit since the statement's start.** The instant is then the start. Allowing one report would be wrong: A is read, A commits, B commits
-and is read, and only B reports. But if B alone reports, its snapshot can be the instant, so step 3 can skip B.
+| Variant | Thousand ops/s before | After | Page p99 before, ms | After | Cuts |
+|---|---|---|---|---|---|
+| Standard | 46, 66, 63 | 62, 67, 59 | 14, 10, 7 | 9, 8, 9 | 6, 8, 42 |
+| `checkout` | 28, 34, 33 | 14, 31, 31 | 20, 14, 13 | 80, 20, 20 | 64, 91, 93 |
+| `long-tail` | 38, 42, 43 | 44, 44, 43 | 49, 34, 16 | 32, 27, 37 | 268, 230, 278 |
+| Standard, shared cache | 33, 43, 66 | 61, 28, 68 | 29, 16, 10 | 10, 28, 10 | 12, 13, 12 |
+| `checkout`, shared cache | 12, 12, 14 | 20, 10, 30 | 177, 46, 192 | 30, 679, 29 | 35, 501, 182 |
+| `marketplace`, shared cache | 19, 10, 22 | 17, 16, 22 | 37, 50, 30 | 72, 88, 63 | 338, 421, 478 |
 
-**3. Otherwise check again.** Once all replies are in, ask the shards whether a relevant commit has begun since their call was admitted. The reply carries the agent's
-clock at admission, and the check returns it, so no clocks are compared. It is one message for each agent and runs no query. If none has, the instant is the arrival of the last reply. If some have,
-read only those shards again and repeat, at most twice. A commit that overlaps its shard's read counts as later, so that shard is read again. A write or lock cannot be read again singly, and goes to step 4.
+Any other query of all buckets of a table with steady writes now reads a cut, such as an aggregate or a joined page. One execution in 33 tries the current state first, and so runs twice.
 
-**4. Take a cut that holds all relevant commits.** Today a statement's cut lets commits on one shard pass, so `holdsAllCommits` must be set, with a filter for the listing or buckets, so that one merchant's page delays only that merchant's orders.
+## Attempts
 
-**Caches.** A listing in one agent's cache has several shards, and the agent sees all their commits in order, so it needs only to answer as one shard does in steps 2 and 3, from the time at which it last changed the listing.
-The shared cache applies each change before its write is acknowledged, so its listing already has the earlier commit whenever it has the later one. Only a page that also queries shards, for an invalidated
-part, a lagging global index or rows beyond the cache, needs the steps. There the caching agent can do step 3 from its own log of changes, without a message.
+- **One instant for all shards**, the first design. It counts every commit that overlaps the read, and a merchant with thousands of orders a second always has one. It was not built.
+- **`holdsAllCommits` for every cut.** A held cut then waits for the commits in progress, including those that another cut holds, so two cuts could wait for each other. `ordersAllCommits` waits for none.
+- **A test with readers beside a fast writer** passed without the fix for 15 of 16 queries. The tests instead stop the query on one shard, at a lock that the writes do not need.
 
-**Expected cost.** For a listing with λ commits a second and a read of *d* seconds, step 3 runs for about λ*d* of the reads, and a shard is read again about as often: 2% at 10 a second and 2 ms.
-From about 500 a second, most reads would reach step 4. The busiest merchants are therefore the risk, unless the shared cache serves them. Reports on a table with steady writes would always take a cut, and should start with one.
+## Limits
 
-**To measure first.** Count, without rejecting, how many reads of `marketplace` would reach steps 3 and 4, with and without the shared cache. Then compare the throughput and the p99 of pages and orders.
+- Two commits that overlap in time have no order, so two readers can each see a different one alone. REPEATABLE READ has the same limit.
+- After a repeated statement has given up its cut to wait for a row, its later steps are not checked for order. Each further attempt could wait again, and end with `40001`.

@@ -6,9 +6,10 @@
 
 **Cause.** It looks for a committed row that its snapshot may lack, and recognized its own change only by the top-level transaction ID.
 
-**Fix.** A row that is older than the snapshot's xmin is in the snapshot, so if the transaction cannot find it, it has changed it itself.
+**Fix.** If the transaction cannot find a row that is in its snapshot, it has changed that row itself. A committed row is in the snapshot unless its ID is at or above the snapshot's xmax,
+or at or above that of a transaction which the snapshot lists as running and which has committed since.
 
-**Test.** `InterleavingTest.repeatableReadReusesAKeyThatItFreedInASavepoint`.
+**Test.** `InterleavingTest.repeatableReadReusesAKeyThatItFreedInASavepoint`, beside an older open transaction.
 
-**Attempts and costs.** `pg_visible_in_snapshot` would be exact but for subtransaction IDs, which it can report as visible too early. `40001` therefore remains
-until the write transactions that are older than the row have ended.
+**Attempts and costs.** `pg_visible_in_snapshot` can report a subtransaction as visible too early. The first fix compared with the snapshot's xmin, so `40001` lasted as long as any older write transaction.
+Now such a transaction fails only the attempt during which it commits.

@@ -1,14 +1,22 @@
-# A SERIALIZABLE transaction takes its snapshot late (open)
+# A SERIALIZABLE transaction took its snapshot late
 
 Known before (K9), and confirmed by a model tester. Case: `concurrency/known_k9_serializable_snapshot_is_late`.
 
-**Symptom.** After `SELECT 1` or `SELECT set_config(…)`, the first read of a table sees the commits in between. The execution is still serializable.
+**Symptom.** After `SELECT 1` or `SELECT set_config(…)`, the first read of a table saw the commits in between. The execution was still serializable.
 
 **Cause.** The transaction's shard is unknown until it uses a table.
 
-**Designs considered, none built.**
-- Importing the cut of REPEATABLE READ. PostgreSQL imports a snapshot into a serializable transaction only from another one, which has one snapshot. The exporter is READ COMMITTED so that it can serve many.
-- Beginning on every shard, and keeping one part. Each such transaction would hold a backend on every shard, so the whole cluster would run at most 39 at once, and could queue in a cycle.
-- Failing with `40001` if the shard has had a commit since. On a busy shard no retry would succeed.
+**Fix.** At such a query, every shard exports a snapshot from a SERIALIZABLE transaction of its own. The client's transaction imports one, and all exporters then end.
+No commit is held. An agent of 593509b0 does not confirm the export, so it is never asked to import one, which it would do at REPEATABLE READ.
 
-**Test.** `TransactionStateTest.serializableTakesItsSnapshotAtQueryWithoutTable`, expected to fail.
+**Cost.** One round trip to all shards for such a transaction, and a backend on each until it uses a table. A restart of the shard or a move of its bucket in between gives `40001`.
+
+**Rejected.**
+- Importing the cut of REPEATABLE READ. PostgreSQL imports a snapshot into a serializable transaction only from another one, which has one snapshot.
+- Waiting for a backend on every shard. Such transactions could queue in a cycle.
+- Failing with `40001` if the rows have had a commit since. On busy rows no retry would succeed.
+
+**Still open.** The snapshot is late for READ ONLY DEFERRABLE, into which PostgreSQL imports none, and on a shard that already has 16 exporters or no free backend.
+`TransactionStateTest.deferrableTransactionTakesItsSnapshotAtQueryWithoutTable` is expected to fail.
+
+**Tests.** `TransactionStateTest.serializableTakesItsSnapshotAtQueryWithoutTable` and `serializableWithImportedSnapshotRejectsWriteSkew`.

@@ -89,14 +89,21 @@ class InterleavingTest {
     assertThat(queryLong(rival, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(secondKey);
   }
 
-  /** Each statement returns the first account's balance minus the second's. */
+  /**
+   * Each statement returns the first key's balance in {@code firstTable} minus the second
+   * account's.
+   */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT sum(a.balance * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM accounts a JOIN savings USING (id)",
-        "WITH changed AS (UPDATE savings s SET visits = a.balance FROM accounts a WHERE a.id = s.id RETURNING s.id, s.visits) SELECT sum(visits * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM changed"
-      })
-  void statementSeesNoLaterCommitWithoutTheEarlierOne(String template) throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          accounts | SELECT sum(a.balance * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM accounts a JOIN savings USING (id)
+          savings  | SELECT (SELECT balance FROM savings WHERE id = %1$d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %2$d)
+          accounts | WITH changed AS (UPDATE savings s SET visits = a.balance FROM accounts a WHERE a.id = s.id RETURNING s.id, s.visits) SELECT sum(visits * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM changed
+          """)
+  void statementSeesNoLaterCommitWithoutTheEarlierOne(String firstTable, String template)
+      throws Exception {
     String query = template.formatted(firstKey, secondKey);
     // A recent cross-shard commit or move makes the statement run again, which hides the
     // difference.
@@ -109,7 +116,7 @@ class InterleavingTest {
         Thread.startVirtualThread(read);
         Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
         Thread.sleep(200);
-        executeSql(holder, Bank.formatUpdate("accounts", firstKey, 1));
+        executeSql(holder, Bank.formatUpdate(firstTable, firstKey, 1));
         executeSql(holder, Bank.formatUpdate("accounts", secondKey, 1));
         executeSql(shard, "COMMIT");
 

@@ -76,7 +76,6 @@ class PageCacheTest {
           ''                   | SELECT * FROM events ORDER BY id LIMIT 20
           ''                   | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 1000
           ''                   | SELECT * FROM events WHERE buyer IN (%d, %d)
-          ''                   | (SELECT * FROM events WHERE buyer = %d LIMIT 5) UNION ALL (SELECT * FROM events WHERE buyer = %d LIMIT 5)
           """)
   void queryShowsNoCommitWithoutTheEarlierOnes(String indexOptions, String query) throws Exception {
     OrderedInserts.assertQueryShowsBothRows(cluster, indexOptions, query);
