@@ -3,12 +3,13 @@ package io.kiloshard.core.cpu;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -61,10 +62,10 @@ public final class ProcessScheduling {
    * without CAP_SYS_ADMIN, it accepts one change in 100 ms on the whole host.
    */
   public static boolean setIdleAutogroup(int pid, boolean isIdle) {
-    try {
-      Files.writeString(
-          Path.of("/proc/" + pid + "/autogroup"), isIdle ? "19" : "0", StandardOpenOption.WRITE);
-      return true;
+    try (var file =
+        FileChannel.open(Path.of("/proc/" + pid + "/autogroup"), StandardOpenOption.WRITE)) {
+      // The rate limit's EAGAIN appears as a write of no bytes.
+      return file.write(US_ASCII.encode(isIdle ? "19" : "0")) > 0;
     } catch (NoSuchFileException hasNoAutogroup) {
       return true;
     } catch (IOException refused) {
