@@ -15,3 +15,6 @@ Pausing the backend's socket would block the transaction's other statements.
 **Cost.** The agent writes and reads that file on its event loop, for batches of wide rows only.
 
 **Test.** `LargeResultTest`.
+
+**Regression.** A model tester found that a multi-row INSERT … RETURNING of over 512 KB then got `54000` in a transaction, if its table had cached listings. The page cache needs
+those rows, at most 64, in one reply, so such a write uses no file. `LargeResultTest.insertIntoAListedTableReturnsItsWideRows` shows it.

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.routing;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.Result;
@@ -18,8 +19,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -49,6 +52,8 @@ public final class SessionGateway extends RoutingGateway {
   private long irreversibleEffectCount;
   private boolean hasCommittedWrites;
   private boolean isTransactionReserved;
+  private OptionalInt oidShardId = OptionalInt.empty();
+  private BooleanSupplier definitionReadTest = () -> false;
   private ReplyListener replyListener = (_, _) -> {};
 
   /** Null in a gateway without a client, whose statements use each shard's own time. */
@@ -80,6 +85,24 @@ public final class SessionGateway extends RoutingGateway {
 
   public void setClock(Supplier<StartTimes> clock) {
     this.clock = clock;
+  }
+
+  /** Makes {@link #getHomeShardId} return the present owner of the home bucket from now on. */
+  public void pinOidShard() {
+    oidShardId = OptionalInt.of(findOwner(Buckets.HOME_BUCKET));
+  }
+
+  OptionalInt getOidShardId() {
+    return oidShardId;
+  }
+
+  /** Sets the test of whether the client's statement reads only what every member has. */
+  public void setDefinitionReadTest(BooleanSupplier test) {
+    definitionReadTest = test;
+  }
+
+  boolean readsOnlyDefinitions() {
+    return definitionReadTest.getAsBoolean();
   }
 
   public void setReplyListener(ReplyListener listener) {

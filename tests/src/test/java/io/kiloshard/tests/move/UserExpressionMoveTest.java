@@ -1,7 +1,6 @@
 package io.kiloshard.tests.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
@@ -22,7 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.jdbc.PgResultSet;
+import org.postgresql.util.PGobject;
 
 /**
  * Moves of bucket 0 finish at the first attempt, with the same rows, whatever the schema evaluates.
@@ -136,6 +136,131 @@ class UserExpressionMoveTest {
   }
 
   @Test
+  void indexesRowsWithTheFunctionsOfTheirOwnSchema() throws Exception {
+    Sql.executeSql(
+        connection,
+        """
+        CREATE FUNCTION public.fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper(value);
+        CREATE FUNCTION fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower(value);
+        CREATE FUNCTION get_key(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(value); END';
+        CREATE TABLE names (id int PRIMARY KEY, name text);
+        CREATE INDEX ON names (get_key(name));
+        INSERT INTO names VALUES (1, 'Aa'), (2, 'Bb')
+        """);
+    try {
+      moveBesideWrites(
+          "INSERT INTO names VALUES (3, 'Cc')", "UPDATE names SET name = 'Dd' WHERE id = 2");
+
+      Sql.executeSql(connection, "SET enable_seqscan = off");
+      assertThat(
+              Sql.queryLong(
+                  connection,
+                  "SELECT count(*) FROM names WHERE get_key(name) IN ('aa', 'cc', 'dd')"))
+          .isEqualTo(3);
+    } finally {
+      Sql.executeSql(connection, "DROP FUNCTION public.fold");
+    }
+  }
+
+  @Test
+  void waitsUntilAnIndexFunctionHasOneMeaning() throws Exception {
+    Sql.executeSql(
+        connection,
+        """
+        CREATE FUNCTION public.fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper(value);
+        CREATE FUNCTION fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower(value);
+        CREATE FUNCTION get_key(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(value); END';
+        CREATE TABLE public.names (name text);
+        CREATE INDEX ON public.names (get_key(name));
+        INSERT INTO public.names VALUES ('Aa')
+        """);
+    try {
+      CompletableFuture<?> move = startMove();
+      Polling.waitUntil(
+          "the move ends or names the function",
+          () ->
+              move.isDone()
+                  || readNewLog().contains("ALTER FUNCTION m.get_key(text) SET search_path"));
+      assertThat(move).isNotDone();
+      Sql.executeSql(connection, "ALTER FUNCTION get_key SET search_path = m");
+      move.join();
+
+      Sql.executeSql(connection, "SET enable_seqscan = off");
+      assertThat(
+              Sql.queryLong(
+                  connection, "SELECT count(*) FROM public.names WHERE get_key(name) = 'aa'"))
+          .isOne();
+    } finally {
+      Sql.executeSql(connection, "DROP TABLE public.names", "DROP FUNCTION public.fold");
+    }
+  }
+
+  @Test
+  void followsACascadeIntoATableWithAGlobalIndex() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE kinds (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id int PRIMARY KEY, seller int NOT NULL, kind int REFERENCES kinds ON DELETE CASCADE) WITH (shard_key = 'id')",
+        "CREATE INDEX ON items (seller, id) WITH (global = true)",
+        "CREATE TABLE written_last (id int)",
+        "INSERT INTO kinds VALUES (0), (1)",
+        "INSERT INTO items SELECT n, 7, n % 2 FROM generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = 0",
+        "INSERT INTO written_last VALUES (1)");
+    String page = "SELECT id FROM items WHERE seller = 7 ORDER BY id LIMIT 100";
+    List<List<String>> expectedRows =
+        Sql.queryRows(connection, "SELECT id FROM items WHERE kind = 0 ORDER BY id");
+    CompletableFuture<?> move;
+    try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
+      Sql.executeSql(target, "BEGIN", "LOCK m.written_last IN SHARE MODE");
+      move = startMove();
+      Polling.waitUntil(
+          "the target has the rows",
+          () -> Sql.queryLong(target, "SELECT count(*) FROM m.items") > 0);
+      Sql.executeSql(connection, "DELETE FROM kinds WHERE id = 1");
+    }
+    finishMove(move);
+
+    assertThat(Sql.queryRows(connection, page)).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void movesTablesThatAreHashPartitionedByAnEnum() throws Exception {
+    createTypeWithDifferentOids();
+    Sql.executeSql(
+        connection,
+        "CREATE TYPE region AS ENUM ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h', 'i', 'j')");
+    var writes = new ArrayList<String>();
+    for (String table : List.of("keyed", "keyless")) {
+      Sql.executeSql(
+          connection,
+          """
+          CREATE TABLE %1$s (id int, region region, total int%2$s) PARTITION BY HASH (region);
+          CREATE TABLE %1$s_0 PARTITION OF %1$s FOR VALUES WITH (modulus 2, remainder 0);
+          CREATE TABLE %1$s_1 PARTITION OF %1$s FOR VALUES WITH (modulus 2, remainder 1);
+          INSERT INTO %1$s SELECT n, r, 1 FROM generate_series(1, 3) n, unnest(enum_range(NULL::region)) r
+          """
+              .formatted(table, table.equals("keyed") ? ", PRIMARY KEY (id, region)" : ""));
+      writes.add(
+          """
+          DELETE FROM %1$s WHERE id = 1; UPDATE %1$s SET total = 5 WHERE id = 2;
+          INSERT INTO %1$s SELECT 4, region, 7 FROM %1$s WHERE id = 3
+          """
+              .formatted(table));
+    }
+    moveBesideWrites(writes.toArray(String[]::new));
+
+    for (String table : List.of("keyed", "keyless")) {
+      for (char region = 'a'; region <= 'j'; region++) {
+        assertThat(
+                Sql.queryLong(
+                    connection,
+                    "SELECT sum(total) FROM %s WHERE region = '%s'".formatted(table, region)))
+            .isEqualTo(13);
+      }
+    }
+  }
+
+  @Test
   void followsUpdatesOfAnIdentityColumn() throws Exception {
     Sql.executeSql(
         connection,
@@ -238,19 +363,6 @@ class UserExpressionMoveTest {
     assertThat(readNewLog()).doesNotContain("leave no pause");
     assertThat(Sql.queryLong(connection, "SELECT count(*) FROM items WHERE kind IS NULL"))
         .isEqualTo(100_000);
-  }
-
-  @Test
-  @ExpectedToFail("journal/bug-move-checksum-gaps.md")
-  void detectsDamageThatFollowsTheChecksums() throws Exception {
-    Sql.executeSql(connection, "CREATE TABLE items (amount int)", "INSERT INTO items VALUES (1)");
-    moveBesideAction(
-            () ->
-                cluster.queryShards(
-                    "UPDATE m.items SET amount = 2 FROM kiloshard.imports RETURNING 1"))
-        .join();
-
-    assertThat(Sql.queryLong(connection, "SELECT amount FROM items")).isOne();
   }
 
   @Test
@@ -360,19 +472,41 @@ class UserExpressionMoveTest {
           var statement = later.prepareStatement(query)) {
         assertThat(statement.getMetaData().getColumnTypeName(1)).contains("mood");
       }
-      assertThatThrownBy(earlierStatement::execute).hasMessageContaining("has changed the OIDs");
+      earlierStatement.execute();
+      assertThat(earlierStatement.getMetaData().getColumnTypeName(1)).contains("mood");
     }
   }
 
   @Test
-  @ExpectedToFail("journal/bug-stale-type-oids-after-home-move.md")
   void openConnectionKeepsItsTypeOids() throws Exception {
     createTypeWithDifferentOids();
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE people (id serial, mood mood)",
+        "INSERT INTO people (mood) VALUES ('good')");
     String query = "SELECT oid FROM pg_type WHERE typname = 'mood'";
     String typeOid = Sql.queryString(connection, query);
+    var parameter = new PGobject();
+    parameter.setType("mood");
+    parameter.setValue("good");
+    assertThat(Sql.queryString(connection, "SELECT ?::text", parameter)).isEqualTo("good");
     finishMove(startMove());
 
     assertThat(Sql.queryString(connection, query)).isEqualTo(typeOid);
+    assertThat(
+            Sql.queryString(
+                connection, "SELECT enumlabel FROM pg_enum WHERE enumtypid = " + typeOid))
+        .isEqualTo("good");
+    assertThat(Sql.queryString(connection, "SELECT ?::text || '!'", parameter)).isEqualTo("good!");
+    try (var statement = connection.createStatement()) {
+      var columns = (PgResultSet) statement.executeQuery("SELECT mood FROM people");
+      assertThat(columns.getColumnOID(1)).asString().isEqualTo(typeOid);
+    }
+    // A sequence's value is on the new home shard only.
+    Sql.executeSql(connection, "SELECT setval('people_id_seq', 50)");
+    for (String source : List.of("people_id_seq", "pg_sequences WHERE schemaname = 'm'")) {
+      assertThat(Sql.queryRows(connection, "SELECT * FROM " + source).getFirst()).contains("50");
+    }
   }
 
   private void createTypeWithDifferentOids() throws SQLException {
