@@ -304,7 +304,7 @@ public final class Importer {
       try {
         if (!steps.containsKey(step)) {
           TargetCluster.runStep(
-              target::openOwnerConnection,
+              section.equals("before") ? target::openOwnerConnection : target::openBuildConnection,
               step,
               section.equals("before") ? ImportedObjects.formatDropStatement(entry) : "",
               owner -> TargetCluster.executeScript(owner, entry.formatStatements()));
@@ -335,7 +335,7 @@ public final class Importer {
   }
 
   private void analyzeTables(ImportPlan plan) throws SQLException, InterruptedException {
-    try (Connection owner = target.openOwnerConnection()) {
+    try (Connection owner = target.openBuildConnection()) {
       for (SourceTable table : plan.listLeafTables()) {
         TargetCluster.executeScript(owner, "ANALYZE " + table.name().toSql());
       }

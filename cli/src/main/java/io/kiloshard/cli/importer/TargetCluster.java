@@ -55,6 +55,18 @@ final class TargetCluster {
         owner.name(), owner.password(), "SET search_path = ''; SET check_function_bodies = off");
   }
 
+  /** For indexes and constraints, whose functions can rely on the default search path. */
+  Connection openBuildConnection() throws SQLException {
+    Connection connection = openOwnerConnection();
+    try {
+      executeScript(connection, "RESET search_path");
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
   /** Opens a connection whose writes skip foreign keys and triggers. */
   Connection openDataConnection() throws SQLException {
     return openConnection(

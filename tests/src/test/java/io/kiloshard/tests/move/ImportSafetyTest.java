@@ -474,6 +474,19 @@ class ImportSafetyTest {
   }
 
   @Test
+  void buildsAnIndexWhoseFunctionUsesTheSearchPath() throws Exception {
+    executeSql(
+        source,
+        "CREATE FUNCTION trim_tag(text) RETURNS text IMMUTABLE RETURN btrim($1)",
+        "CREATE FUNCTION get_tag_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN trim_tag($1); END'",
+        "CREATE TABLE tags (name text PRIMARY KEY)",
+        "CREATE INDEX ON tags (get_tag_key(name))",
+        "INSERT INTO tags VALUES (' a')");
+
+    assertThat(runImport("start")).contains("verified 1 rows");
+  }
+
+  @Test
   void startsAgainAfterAnAbort() throws Exception {
     executeSql(source, "CREATE SCHEMA sales", "CREATE TABLE sales.leads (id int PRIMARY KEY)");
     runImport("start");
