@@ -2,9 +2,11 @@ package io.kiloshard.agent.transaction;
 
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Participation;
@@ -26,10 +28,14 @@ class SessionLockTest extends AgentFixture {
     Participation rival = createTransaction();
     long startNanos = System.nanoTime();
 
+    var parts = agent.getRuntime().getService(TransactionTable.class).getParts();
     agent
         .getRuntime()
-        .getService(TransactionTable.class)
-        .abortTransaction(holder.id(), Transaction.createUnknownError());
+        .getEventLoop()
+        .execute(
+            () ->
+                requireNonNull(parts.findPart(holder.id()))
+                    .revoke(Transaction.createUnknownError()));
 
     var acquisition = sendAcquisition(rival, 1);
     assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0)))
@@ -54,6 +60,25 @@ class SessionLockTest extends AgentFixture {
     assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0)))
         .isEqualTo("40001");
     proxy.runStep(rival, Step.ROLLBACK);
+  }
+
+  @Test
+  void replicatedShardGrantsNoLockUntilTheLeasesOfTheHoldersHaveEnded() {
+    RoutingTable table = agent.getContext().getRoutingTable();
+    agent
+        .getContext()
+        .updateRoutingTable(table.withShard(table.shards().getFirst().asReplicated()));
+    long epoch = agent.getRuntime().getEpoch();
+    long startNanos = System.nanoTime();
+    agent.getRuntime().restart("a test");
+    agent.waitForEpochAfter(epoch);
+    agent.getContext().updateRoutingTable(table);
+
+    Participation holder = acquireLock(5);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(3500));
+    proxy.runStep(holder, Step.ROLLBACK);
   }
 
   @Test

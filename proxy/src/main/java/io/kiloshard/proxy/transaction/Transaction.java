@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The proxy's state of a distributed transaction: its participants and savepoints. */
 public final class Transaction {
   private static final String READ_ONLY_SETTING = "default_transaction_read_only";
+  private static final String DEFERRABLE_SETTING = "default_transaction_deferrable";
 
   private record Savepoint(int creationIndex, @Nullable Catalog stagedCatalog, long changeCount) {}
 
@@ -49,6 +50,7 @@ public final class Transaction {
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private int createdSavepointCount;
+  private int statementSavepointIndex = -1;
 
   private final EarlyClaims earlyClaims = new EarlyClaims();
 
@@ -143,6 +145,9 @@ public final class Transaction {
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
     if (newIsolation != isolation) {
+      if (snapshot != null) {
+        snapshot.release(0);
+      }
       isolation = newIsolation;
       snapshot = createSnapshot();
     }
@@ -230,12 +235,15 @@ public final class Transaction {
       SessionSettings currentSettings,
       Function<Participation, ShardRequest> requestFactory) {
     TransactionSnapshot current = snapshot;
+    if (current != null && currentSettings.getValues().containsKey(DEFERRABLE_SETTING)) {
+      current.discardUnusedExports();
+    }
     return current == null
         ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
         : Futures.callSafely(
                 () ->
                     Futures.discardValue(
-                        current.admitStatement(shardId, statement, !savepoints.isEmpty())))
+                        current.admitStatement(shardId, statement, hasLastingSavepoint())))
             .thenCompose(
                 _ -> enqueueRequest(shardId, statement, writes, currentSettings, requestFactory));
   }
@@ -402,6 +410,17 @@ public final class Transaction {
   public int createSavepoint() {
     savepoints.add(new Savepoint(createdSavepointCount, stagedCatalog, changeCount));
     return createdSavepointCount++;
+  }
+
+  /** As {@link #createSavepoint}, for one that is released before the next statement. */
+  public int createStatementSavepoint() {
+    statementSavepointIndex = createSavepoint();
+    return statementSavepointIndex;
+  }
+
+  private boolean hasLastingSavepoint() {
+    return savepoints.stream()
+        .anyMatch(savepoint -> savepoint.creationIndex() != statementSavepointIndex);
   }
 
   public CompletableFuture<Void> releaseSavepoint(int creationIndex) {
