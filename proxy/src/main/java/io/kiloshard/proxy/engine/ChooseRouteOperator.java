@@ -14,7 +14,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link ChooseRouteNode}. */
 record ChooseRouteOperator(
-    RouteOperator route, DeferredOperator distributed, boolean hasRowSideEffects, boolean readsLatestRows)
+    RouteOperator route,
+    DeferredOperator distributed,
+    boolean hasRowSideEffects,
+    boolean readsLatestRows)
     implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {

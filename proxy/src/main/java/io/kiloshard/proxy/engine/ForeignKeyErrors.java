@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.catalog.WriteRules;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.WriteRules;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.util.List;

@@ -80,7 +80,8 @@ final class PlanCompiler {
           new ChooseRouteOperator(
               (RouteOperator) compileNode(node.route()),
               new DeferredOperator(engine, node.distributed()),
-              node.hasRowSideEffects(), node.readsLatestRows());
+              node.hasRowSideEffects(),
+              node.readsLatestRows());
       case RowSourceNode node -> new ScatterOperator(node, LimitClause.ALL);
       case LimitNode node -> new ScatterOperator(node.input(), node.range());
       case LockRowsNode node ->

@@ -1,11 +1,8 @@
 package io.kiloshard.proxy.session;
 
-import java.util.stream.IntStream;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toMap;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
@@ -28,16 +25,17 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import io.kiloshard.sql.syntax.Parser;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
@@ -321,7 +319,8 @@ public final class ClientStatement {
     int[] inferredTypes = query.getDescription().parameterTypes();
     return castDeclaredTypes(session, index -> !TypeOids.isUserDefined(inferredTypes[index]))
         .thenCompose(
-            hasNewCasts -> hasNewCasts ? planQuery(session, declaredTypes) : completedFuture(query));
+            hasNewCasts ->
+                hasNewCasts ? planQuery(session, declaredTypes) : completedFuture(query));
   }
 
   /** Tests for a parameter whose type a shard may be unable to infer, as in {@code $1 IS NULL}. */

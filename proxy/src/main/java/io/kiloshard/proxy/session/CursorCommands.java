@@ -1,12 +1,9 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.sql.analysis.RoutineCalls;
-import io.kiloshard.sql.syntax.Parser;
-import io.kiloshard.sql.rewrite.ViewExpander;
-import io.kiloshard.core.catalog.Catalog;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
@@ -15,7 +12,10 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.RoutineCalls;
 import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.rewrite.ViewExpander;
+import io.kiloshard.sql.syntax.Parser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -83,7 +83,8 @@ final class CursorCommands {
     RoutineCalls calls =
         sql.equals(analysis.sql())
             ? analysis.routineCalls()
-            : Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath).routineCalls();
+            : Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath)
+                .routineCalls();
     return calls.readsLatestRows() || calls.writesTables();
   }
 

@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -149,8 +149,8 @@ public final class WriteReach {
   }
 
   /**
-   * Throws 0A000 if {@code searchPath} gives a function or trigger of the statement one of its {@link
-   * TableAccess#excludedTables}.
+   * Throws 0A000 if {@code searchPath} gives a function or trigger of the statement one of its
+   * {@link TableAccess#excludedTables}.
    */
   public static void checkSearchPath(Analysis analysis, List<String> searchPath) {
     var reach = new WriteReach(analysis.catalog());
@@ -288,7 +288,7 @@ public final class WriteReach {
   }
 
   private void addAccess(TableAccess access) {
- excludedTables.addAll(access.excludedTables());
+    excludedTables.addAll(access.excludedTables());
     access.reads().forEach(name -> catalog.findTable(name).ifPresent(readTables::add));
     for (TableName name : access.writes()) {
       List<Event> events =

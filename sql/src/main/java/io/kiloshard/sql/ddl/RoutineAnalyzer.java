@@ -49,7 +49,7 @@ public final class RoutineAnalyzer {
       Catalog catalog, List<RoutineDefinition> definitions, Set<String> sequenceNames) {
     this.catalog = catalog.withRoutines(List.of());
     this.sequenceNames = sequenceNames;
- exclusions = new SchemaExclusions(catalog, definitions);
+    exclusions = new SchemaExclusions(catalog, definitions);
     definitionsByName =
         definitions.stream()
             .filter(definition -> !definition.isTrigger())
@@ -94,7 +94,8 @@ public final class RoutineAnalyzer {
 
   private boolean mayDeferTriggers() {
     return catalog.tables().stream()
-        .anyMatch(table -> table.hasDeferrableConstraints() && table.hasTrait(Table.Trait.TRIGGERS));
+        .anyMatch(
+            table -> table.hasDeferrableConstraints() && table.hasTrait(Table.Trait.TRIGGERS));
   }
 
   /** See {@link Recomputations}. */
@@ -178,7 +179,8 @@ public final class RoutineAnalyzer {
                 definition,
                 body,
                 List.of(new RoutineStatements.KeyVariable(spellings, Set.of(kind))),
-                new Routine.Key(index, kind.name()), excludedSchemas);
+                new Routine.Key(index, kind.name()),
+                excludedSchemas);
         if (keyed.scope() == Scope.BUCKET) {
           return keyed;
         }
@@ -200,8 +202,9 @@ public final class RoutineAnalyzer {
       RoutineDefinition definition,
       RoutineBody body,
       List<RoutineStatements.KeyVariable> keys,
-      Routine.@Nullable Key key, Set<String> excludedSchemas) {
- var reach = new RoutineStatements(catalog, sequenceNames, definition, keys, excludedSchemas);
+      Routine.@Nullable Key key,
+      Set<String> excludedSchemas) {
+    var reach = new RoutineStatements(catalog, sequenceNames, definition, keys, excludedSchemas);
     body.getStatements().forEach(reach::analyzeStatement);
     var calledNames = new TreeSet<>(body.listCalledNames());
     calledNames.addAll(new RoutineBody(definition.signature()).listCalledNames());
@@ -263,7 +266,7 @@ public final class RoutineAnalyzer {
       reach.readsTables |= callee.readsTables();
       reach.writesTables |= callee.writesTables();
       reach.isVolatile |= callee.isVolatile();
- reach.callsVolatileReader |= callee.readsTables() && !callee.isDeclaredStable();
+      reach.callsVolatileReader |= callee.readsTables() && !callee.isDeclaredStable();
       reach.access =
           reach.access.addAccess(Objects.requireNonNullElse(callee.access(), TableAccess.NONE));
     }

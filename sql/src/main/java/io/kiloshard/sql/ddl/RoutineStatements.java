@@ -77,9 +77,9 @@ final class RoutineStatements {
       Set<String> sequenceNames,
       RoutineDefinition definition,
       List<KeyVariable> keys,
- Set<String> excludedSchemas) {
- this.excludedSchemas = excludedSchemas;
- this.catalog = catalog;
+      Set<String> excludedSchemas) {
+    this.excludedSchemas = excludedSchemas;
+    this.catalog = catalog;
     this.sequenceNames = sequenceNames;
     this.definition = definition;
     this.keys = keys;
@@ -212,7 +212,8 @@ final class RoutineStatements {
             access.addAccess(
                 new TableAccess(
                     source.isPlainInsertTarget() ? Set.of() : names,
-                    source.isWriteTarget() ? names : Set.of(), Set.of()));
+                    source.isWriteTarget() ? names : Set.of(),
+                    Set.of()));
       }
       usesHome |= table == null ? isHomeRelation(source) : table.kind() == Table.Kind.UNSHARDED;
       usesBucket |= source.isDistributed();

@@ -1,19 +1,20 @@
 package io.kiloshard.sql.ddl;
 
-import java.util.stream.Stream;
 import io.kiloshard.core.catalog.Catalog;
-import java.util.List;
 import io.kiloshard.core.catalog.Routine;
-import java.util.Set;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
 import java.util.HashSet;
-import io.kiloshard.sql.syntax.Lexer;
+import java.util.List;
 import java.util.Objects;
-import io.kiloshard.core.error.SqlException;
-import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * Lets a function ignore equally named tables of other schemas that it cannot use. The planner then
  * refuses only the statements whose search path selects such a table.
@@ -47,10 +48,14 @@ final class SchemaExclusions {
     if (isUsable.test(unrestricted) || definition.searchPath() != null) {
       return unrestricted;
     }
-    List<TableName> relations = RoutineStatements.listRelations(catalog, listWords(definition.source()));
+    List<TableName> relations =
+        RoutineStatements.listRelations(catalog, listWords(definition.source()));
     Set<String> schemas = relations.stream().map(TableName::schema).collect(Collectors.toSet());
     String base =
-        Stream.of(ownSchema, definition.schema()).filter(schemas::contains).findFirst().orElse("public");
+        Stream.of(ownSchema, definition.schema())
+            .filter(schemas::contains)
+            .findFirst()
+            .orElse("public");
     Predicate<String> isUsableBesideBase =
         schema -> {
           var others = new HashSet<>(schemas);

@@ -8,5 +8,6 @@ package io.kiloshard.sql.plan;
  *     rules out reading ahead
  * @param readsLatestRows whether a function of a query sees the writes between two fetches
  */
-public record ChooseRouteNode(RouteNode route, DeferredPlan distributed, boolean hasRowSideEffects, boolean readsLatestRows)
+public record ChooseRouteNode(
+    RouteNode route, DeferredPlan distributed, boolean hasRowSideEffects, boolean readsLatestRows)
     implements PlanNode {}

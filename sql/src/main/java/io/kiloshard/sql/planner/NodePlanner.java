@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
@@ -14,6 +13,7 @@ import io.kiloshard.sql.analysis.LockedRows;
 import io.kiloshard.sql.analysis.ReferenceEntries;
 import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
 import io.kiloshard.sql.plan.ChooseRouteNode;
 import io.kiloshard.sql.plan.Invalidation;
@@ -44,7 +44,7 @@ record NodePlanner(StatementPlanner planner) {
 
   /** Returns the planning of {@code statement}, and asks no shard before that. */
   Supplier<Plan> matchStatement(ParsedStatement statement) {
- WriteReach.checkSearchPath(statement.getAnalysis(), planner.getContext().getSearchPath());
+    WriteReach.checkSearchPath(statement.getAnalysis(), planner.getContext().getSearchPath());
     Supplier<Plan> planning =
         UntypedKeys.listCalls(statement.getAnalysis()).isEmpty()
             ? matchTypedKeys(statement)
@@ -130,7 +130,8 @@ record NodePlanner(StatementPlanner planner) {
             new ChooseRouteNode(
                 choice.route(),
                 context -> new StatementPlanner(context).planStatement(hoistedSql, types).root(),
-                choice.hasRowSideEffects(), choice.readsLatestRows()))
+                choice.hasRowSideEffects(),
+                choice.readsLatestRows()))
         : plan;
   }
 
@@ -210,7 +211,8 @@ record NodePlanner(StatementPlanner planner) {
     return new ChooseRouteNode(
         new RouteNode(query, effects.findSingleKey(), invalidation, analysis.readsNoState()),
         context -> DistributedPlanner.planStatement(analysis, description, context),
-        isQuery && routing.access() != Access.READ, isQuery && analysis.routineCalls().readsLatestRows());
+        isQuery && routing.access() != Access.READ,
+        isQuery && analysis.routineCalls().readsLatestRows());
   }
 
   private static Plan checkTimeText(Plan plan, Set<TimeTextGuard.ParameterCast> casts) {

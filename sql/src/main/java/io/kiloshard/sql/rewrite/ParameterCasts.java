@@ -1,6 +1,5 @@
 package io.kiloshard.sql.rewrite;
 
-import java.util.List;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Span;
@@ -8,6 +7,7 @@ import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
+import java.util.List;
 import java.util.Map;
 
 /** Declares parameter types by name, because a user-defined type has another OID on each shard. */
@@ -65,8 +65,8 @@ public final class ParameterCasts {
   }
 
   /**
-   * Tests whether some use of {@code $number} may give it no type, as in {@code $1 IS NULL}. Only the
-   * usual comparisons, casts and entries of VALUES count as giving one.
+   * Tests whether some use of {@code $number} may give it no type, as in {@code $1 IS NULL}. Only
+   * the usual comparisons, casts and entries of VALUES count as giving one.
    */
   public static boolean lacksTypeContext(String sql, int number) {
     List<Token> tokens = Lexer.tokenize(sql);

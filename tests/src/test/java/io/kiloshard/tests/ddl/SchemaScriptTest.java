@@ -8,7 +8,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaScriptTest {
   @ParameterizedTest
-  @ValueSource(strings = {"sequences", "options", "partitions", "unique_keys", "routines", "equal-names"})
+  @ValueSource(
+      strings = {"sequences", "options", "partitions", "unique_keys", "routines", "equal-names"})
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);
   }

@@ -20,8 +20,8 @@ public final class StatementScripts {
   private StatementScripts() {}
 
   /**
-   * A function is checked against the equally named tables of other schemas too, so scripts do not share
-   * the cluster in which other tests leave theirs.
+   * A function is checked against the equally named tables of other schemas too, so scripts do not
+   * share the cluster in which other tests leave theirs.
    */
   private static synchronized TestCluster getCluster() {
     if (cluster == null) {

@@ -1,12 +1,13 @@
 package io.kiloshard.tests.query;
 
-import io.kiloshard.tests.harness.MirroredSchema;
-import io.kiloshard.tests.harness.TestCluster;
-import java.sql.SQLException;
-import java.sql.Connection;
-import io.kiloshard.core.routing.Buckets;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,7 +80,8 @@ class OpenDifferencesTest {
       value = "journal/bug-untyped-key-argument.md",
       withExceptions = AssertionError.class)
   void untypedIntegerKeyHasItsBucketBesideATextKey() throws SQLException {
-    schema.executeOnBoth("CREATE TABLE tenants (id bigserial, name text) WITH (shard_key = 'name')");
+    schema.executeOnBoth(
+        "CREATE TABLE tenants (id bigserial, name text) WITH (shard_key = 'name')");
     Connection connection = schema.getClusterConnection();
     assertThat(Sql.queryLong(connection, "SELECT kiloshard.next_id('7')") % Buckets.COUNT)
         .isEqualTo(Buckets.hashInteger(7));

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.copy;
 
-import io.kiloshard.sql.analysis.WriteReach;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -13,6 +12,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.copy.CopyOptions;
 import io.kiloshard.sql.copy.CopyParser;
 import io.kiloshard.sql.copy.CopyStatement;
@@ -65,8 +65,11 @@ public final class CopyEngine {
         .thenApply(
             _ -> {
               checkRelation(context, copy, columns);
- table.ifPresent(target -> WriteReach.checkSearchPath(context.getGateway().getCatalog(), target, context.getSearchPath()));
- return new CopyIn(
+              table.ifPresent(
+                  target ->
+                      WriteReach.checkSearchPath(
+                          context.getGateway().getCatalog(), target, context.getSearchPath()));
+              return new CopyIn(
                   engine,
                   table.orElseThrow(
                       () ->

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs a {@link ClaimFirstNode}. */
 record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOperator general)

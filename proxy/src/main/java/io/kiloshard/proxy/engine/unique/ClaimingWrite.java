@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
@@ -16,10 +14,12 @@ import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -96,13 +96,15 @@ final class ClaimingWrite {
           plan.getMaxBytes());
     }
     List<byte[][]> rows = batch.decodeRows();
- if (!earlierHolders.isEmpty()) {
- rows.forEach(this::checkEarlierHolders);
- }
+    if (!earlierHolders.isEmpty()) {
+      rows.forEach(this::checkEarlierHolders);
+    }
     return Futures.runSequentially(plan.getStores(), store -> updateClaims(store, rows));
   }
 
-  /** PostgreSQL checks a row before it writes the next, which therefore cannot free a key for it. */
+  /**
+   * PostgreSQL checks a row before it writes the next, which therefore cannot free a key for it.
+   */
   private void checkEarlierHolders(byte[][] row) {
     String shardKey = Claim.decodeText(row[plan.getVisibleCount()]);
     writtenShardKeys.add(shardKey);

@@ -259,9 +259,7 @@ record UniqueInsert(
           store.getSql().key().name(), _ -> store.getSql().createViolation(claim.keyValues()));
     }
 
-    /**
-     * DO UPDATE can free the key. A trigger could do that without returning a row.
-     */
+    /** DO UPDATE can free the key. A trigger could do that without returning a row. */
     private void recordHolder(ClaimStore store, Claim claim, String holder) {
       if (plan.text.getOnConflict() != null
           && updatesOnConflict()
@@ -270,7 +268,7 @@ record UniqueInsert(
       }
     }
 
-  private boolean updatesOnConflict() {
+    private boolean updatesOnConflict() {
       return !requireNonNull(plan.text.getOnConflict()).assignments().isEmpty();
     }
 
