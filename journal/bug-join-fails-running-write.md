@@ -10,3 +10,7 @@ table, or of one with triggers, are unknown.
 **Fix.** The check applies only to statements without buckets. Every reference write begins with one, whose lock excludes joins.
 
 **Test.** `InterruptedMembershipTest.joinFailsNoRunningUpdateOfAPartitionedTable`.
+
+**Still open.** A write of a reference table in a transaction block can get the same retryable `40001`, if it waits for a join after another statement of its
+transaction, or if a removal commits between its steps. `referenceWriteInATransactionWaitsForAJoin` is expected to fail. Locking the reference tables in a removal
+was rejected: the removal of a lost shard would wait for the prepared transactions that only it can end.

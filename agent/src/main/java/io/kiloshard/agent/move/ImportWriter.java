@@ -1,5 +1,8 @@
 package io.kiloshard.agent.move;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
@@ -13,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -171,24 +173,22 @@ final class ImportWriter implements AutoCloseable {
    * transaction.
    */
   void applyChanges(List<RowChange> changes) throws SQLException {
-    // Without foreign keys and triggers, only the order within a table matters. A table that has
-    // gained a column has a new description, which follows the earlier one.
-    var changesByTable = new LinkedHashMap<MovingTable, List<RowChange>>();
-    for (RowChange change : changes) {
-      changesByTable.computeIfAbsent(change.moving(), _ -> new ArrayList<>()).add(change);
-    }
+    // Without foreign keys and triggers, only the order within a table matters.
+    Map<TableName, List<RowChange>> changesByTable =
+        changes.stream().collect(Collectors.groupingBy(change -> change.moving().table().name()));
     writeRows(
         null,
         CHANGE_BATCH_KIND,
         (statement, catalog) -> {
           var statements = new ArrayList<>(List.of(LockRetry.SET_TIMEOUT_SQL));
-          changesByTable.forEach(
-              (moving, tableChanges) -> {
-                if (!moving.isObsolete(catalog)) {
-                  statements.add(formatSetSearchPath(moving));
-                  tableChanges.forEach(change -> statements.add(change.sql()));
-                }
-              });
+          for (List<RowChange> tableChanges : changesByTable.values()) {
+            List<RowChange> current =
+                tableChanges.stream().filter(change -> !change.moving().isObsolete(catalog)).toList();
+            if (!current.isEmpty()) {
+              statements.add(formatSetSearchPath(current.getFirst().moving()));
+              current.forEach(change -> statements.add(change.sql()));
+            }
+          }
           boolean isQuery =
               statement.execute(String.join(";", statements) + ";" + formatRecordBatch(catalog));
           for (int index = 0; index < statements.size(); index++) {

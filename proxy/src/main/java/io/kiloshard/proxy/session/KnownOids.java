@@ -70,7 +70,7 @@ final class KnownOids {
   private static boolean holdsDefinitions(Source source) {
     String name = source.getSystemRelationName();
     return name.startsWith("pg_")
-        ? !name.equals("pg_sequences")
+        ? !name.equals("pg_sequences") && !name.endsWith("_seq")
         : ((FromItem.TableReference) source.getItem()).names().contains("information_schema");
   }
 
