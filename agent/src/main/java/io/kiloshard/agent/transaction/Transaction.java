@@ -76,6 +76,7 @@ public final class Transaction extends TransactionPart {
   TableSet usedTables = TableSet.EMPTY;
 
   private @Nullable PendingStatement lastStatement;
+  private @Nullable PendingRequest lastFetch;
 
   private BucketGate.@Nullable Ticket ticket;
 
@@ -138,13 +139,6 @@ public final class Transaction extends TransactionPart {
     inheritPart(name);
   }
 
-  /**
-   * Makes the client wait for COMMIT PREPARED, for a write that the part's fence does not cover.
-   */
-  void requireVisibleCommit() {
-    needsVisibleCommit = true;
-  }
-
   void executeStatement(PendingStatement statement, Participation participation) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
@@ -186,6 +180,20 @@ public final class Transaction extends TransactionPart {
           .runtime()
           .getEventLoop()
           .schedule(() -> abort(error), AdvisoryLockCalls.GRACE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** See {@link TransactionControl#abortWait}. */
+  void abortWait(Duration minAge, SqlException error) {
+    PendingRequest request = getCurrentRequest();
+    if (request == null || System.nanoTime() - request.receivedNanos < minAge.toNanos()) {
+      return;
+    }
+    if (!isAutocommit && (request instanceof PendingStatement || request.equals(lastFetch))) {
+      // The proxy then rolls back, to a savepoint if the client has one.
+      request.abort(error);
+    } else {
+      revoke(error);
     }
   }
 
@@ -292,6 +300,7 @@ public final class Transaction extends TransactionPart {
   }
 
   void fetchRows(PendingRequest request, Fetch fetch) {
+    lastFetch = request;
     enqueueOpenRequest(
         request,
         () ->
@@ -378,17 +387,17 @@ public final class Transaction extends TransactionPart {
     TableSet written = writes.getUnion().tables();
     DeferrableTables deferrable = shard.deferrableTables();
     boolean hasChecks = deferrable.find(catalog).intersects(written);
+    List<String> writingTriggers =
+        hasChecks ? deferrable.listWritingTriggers(catalog, written) : List.of();
     boolean needsCheck =
         !hasCheckedConstraints
             && (isAwaited
                 ? hasChecks || changesCatalog
-                : hasChecks
-                    && !changesCatalog
-                    && !deferrable.findWithWritingTriggers(catalog).intersects(written));
+                : hasChecks && !changesCatalog && writingTriggers.isEmpty());
     hasCheckedConstraints |= needsCheck;
     return needsCheck
         ? backend
-            .checkConstraints(request)
+            .checkConstraints(request, writingTriggers)
             .thenApply(
                 error ->
                     error == null
@@ -451,8 +460,9 @@ public final class Transaction extends TransactionPart {
   }
 
   @Override
-  protected CompletableFuture<ShardReply> sendRollbackPrepared(PreparedName name) {
-    return finisher.rollbackPart(name);
+  protected CompletableFuture<ShardReply> sendRollbackPrepared(
+      PreparedName name, boolean isWithdrawal) {
+    return isWithdrawal ? finisher.withdrawPart(name) : finisher.rollbackPart(name);
   }
 
   @Override

@@ -43,7 +43,7 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   SimulatedRecovery(SimulatedAgent agent) {
     this.agent = agent;
     simulation = agent.simulation;
-    resolver = new OrphanResolver(this, this, task -> agent.scheduleTask(task, 0));
+    resolver = new OrphanResolver(agent.shardId, this, this, task -> agent.scheduleTask(task, 0));
   }
 
   void resolveOrphans() {
@@ -156,7 +156,7 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   }
 
   @Override
-  public void abortTransaction(TransactionId id, SqlException error) {
+  public void abortWait(TransactionId id, Duration minAge, SqlException error) {
     throw new UnsupportedOperationException();
   }
 

@@ -4,20 +4,27 @@ import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement that waits for a row runs once, and on the rows that matched when it began. */
 class WaitingWriteTest {
@@ -149,26 +156,118 @@ class WaitingWriteTest {
     query.get();
   }
 
+  @ParameterizedTest
+  @CsvSource({"merchant_id = 0, 2", "line = 5, 5"})
+  void limitedLockReturnsNoLaterRowOfTheSameShardKey(String change, String expectedLine)
+      throws Exception {
+    createOrders();
+    executeSql(
+        holder,
+        formatInsert(2, 7),
+        "BEGIN",
+        "UPDATE orders SET %s WHERE line = 1".formatted(change));
+    // The changed row keeps its position in the order.
+    String sql =
+        "SELECT line FROM orders WHERE merchant_id = 7 ORDER BY line % 4, id LIMIT 1 FOR UPDATE";
+    Future<?> query =
+        startWaiter(
+            connection ->
+                assertThat(queryRows(connection, sql)).containsExactly(List.of(expectedLine)));
+    executeSql(holder, formatInsert(4, 7), "COMMIT");
+
+    query.get();
+  }
+
   @Test
-  void writeOfWholeEscrowTableHoldsNoCommitForLong() throws Exception {
+  @ExpectedToFail(
+      value = "journal/bug-write-changes-later-rows.md",
+      withExceptions = AssertionError.class)
+  void queuedWriteByUniqueKeyKeepsAReinsertedRow() throws Exception {
+    String update = Bank.formatUpdate("savings", bank.getKey(0), 1);
+    executeSql(holder, "BEGIN", "DELETE FROM savings WHERE id = " + bank.getKey(0));
+    Future<?> head = startWaiter(connection -> executeSql(connection, update));
+    Future<?> queued = bank.startTask(0, connection -> executeSql(connection, update));
+    waitForQueuedStatement(0);
+    executeSql(holder, "INSERT INTO savings VALUES (%d, 0)".formatted(bank.getKey(0)), "COMMIT");
+    head.get();
+    queued.get();
+
+    assertThat(queryLong(holder, "SELECT sum(balance) FROM savings")).isZero();
+  }
+
+  /** The first commit rejects the statement, and its next attempt meets the second reservation. */
+  @Test
+  void writeOfWholeEscrowTableHoldsNoCommitThatItWaitsFor() throws Exception {
     executeSql(holder, "ALTER TABLE accounts ALTER balance SET (escrow = true)");
-    bank.runBeside(
-        connection -> {
-          int key = bank.getKey(0);
-          executeSql(
-              connection,
-              "BEGIN",
-              Bank.formatUpdate("accounts", key, -1),
-              Bank.formatUpdate("savings", bank.getKey(1), 1));
-          Thread.sleep(5);
-          executeSql(connection, "COMMIT");
-        },
-        10,
-        connection ->
-            executeSql(
-                connection,
-                "SET statement_timeout = '15s'",
-                "UPDATE accounts SET visits = (SELECT count(*) FROM savings)"));
+    // The inserts reach every shard.
+    String insert = "INSERT INTO accounts SELECT n, 0 FROM generate_series(%d, %1$d + 99) n";
+    executeSql(
+        holder, "BEGIN", Bank.formatUpdate("accounts", bank.getKey(0), 1), insert.formatted(1000));
+    Future<?> write =
+        bank.startTask(
+            1,
+            connection ->
+                executeSql(connection, "UPDATE accounts SET visits = 1 WHERE visits < 0"));
+    // The next attempt's cut may last twice as long as this one.
+    waitForQueuedStatement(2500);
+    try (Connection second = bank.openConnection(0)) {
+      executeSql(
+          second,
+          "BEGIN",
+          Bank.formatUpdate("accounts", bank.getKey(1), 1),
+          insert.formatted(2000));
+      executeSql(holder, "COMMIT");
+      waitForQueuedStatement(100);
+
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () -> tryExecuteSql(second, "COMMIT"), Thread::startVirtualThread))
+          .succeedsWithin(Duration.ofSeconds(3))
+          .isEqualTo("success");
+    }
+    write.get();
+  }
+
+  @Test
+  void victimOfDeadlockInSortedLockKeepsItsSavepoint() throws Exception {
+    String query =
+        "SELECT FROM savings WHERE id IN (%d, %d) ORDER BY id FOR UPDATE"
+            .formatted(bank.getKey(0), bank.getKey(1));
+    var outcomes = new ConcurrentLinkedQueue<String>();
+    var barrier = new CyclicBarrier(2);
+    List<Future<?>> clients =
+        IntStream.range(0, 2)
+            .<Future<?>>mapToObj(
+                index ->
+                    bank.startTask(
+                        index,
+                        connection -> {
+                          executeSql(
+                              connection,
+                              "BEGIN",
+                              Bank.formatUpdate("accounts", bank.getKey(index), 1),
+                              "SAVEPOINT nested",
+                              Bank.formatUpdate("savings", bank.getKey(index), 1));
+                          barrier.await();
+                          outcomes.add(tryExecuteSql(connection, query));
+                          executeSql(connection, "ROLLBACK TO nested", "COMMIT");
+                        }))
+            .toList();
+
+    assertThat(clients).allSatisfy(Future::get);
+    assertThat(outcomes).containsExactlyInAnyOrder("40P01", "success");
+    assertThat(queryLong(holder, "SELECT sum(balance) FROM accounts")).isEqualTo(2);
+  }
+
+  private void waitForQueuedStatement(long ageMillis) {
+    Polling.waitUntil(
+        "a statement has waited in an agent for " + ageMillis + " ms",
+        () ->
+            cluster.getStatus().findParents("blocked_by").stream()
+                .anyMatch(
+                    entry ->
+                        entry.get("state").asText().equals("waiting for a row")
+                            && entry.get("age_millis").asLong() > ageMillis));
   }
 
   /** Line 0 matches no statement, and line 1 matches all. */
