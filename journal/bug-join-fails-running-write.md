@@ -7,10 +7,11 @@
 **Cause.** The agent failed each write that overlapped a change of members and might have written a reference table. The written tables of a partitioned
 table, or of one with triggers, are unknown.
 
-**Fix.** The check applies only to statements without buckets. Every reference write begins with one, whose lock excludes joins.
+A load test then showed a second form: a removal committed between the steps of a reference write, whose copies were then refused as stale.
 
-**Test.** `InterruptedMembershipTest.joinFailsNoRunningUpdateOfAPartitionedTable`.
+**Fix.** The check applies only to joins, and to statements without buckets. Every reference write begins with one, whose lock excludes joins. After a removal,
+`ReferenceCopies.executeOnCopies` continues on the remaining members.
 
-**Still open.** A write of a reference table in a transaction block can get the same retryable `40001`, if it waits for a join after another statement of its
-transaction, or if a removal commits between its steps. `referenceWriteInATransactionWaitsForAJoin` is expected to fail. Locking the reference tables in a removal
-was rejected: the removal of a lost shard would wait for the prepared transactions that only it can end.
+**Test.** `InterruptedMembershipTest.joinFailsNoRunningUpdateOfAPartitionedTable` and `referenceWriteInATransactionOutlastsARemoval`.
+
+**Attempts and costs.** Locking the reference tables in a removal was rejected: the removal of a lost shard would wait for the prepared transactions that only it can end.

@@ -124,7 +124,7 @@ public final class CatalogBarrier {
     }
     // A reference write starts with a lock without buckets, which excludes joins until it ends.
     boolean missesCopy =
-        !admitted.shardIds().equals(current.shardIds())
+        !admitted.shardIds().containsAll(current.shardIds())
             && statement.getCatalogScope() == Scope.SCHEMA_AND_MEMBERS
             && statement.mayWrite()
             && current.tables().stream()

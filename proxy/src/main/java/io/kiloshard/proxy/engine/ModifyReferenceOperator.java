@@ -181,8 +181,6 @@ final class ModifyReferenceOperator implements Operator {
 
   private CompletableFuture<Void> replicateResults(
       ShardGateway gateway, int homeShardId, List<Result> results) {
-    List<Integer> otherShardIds =
-        gateway.getCatalog().shardIds().stream().filter(shardId -> shardId != homeShardId).toList();
     List<ShardCall> calls =
         results.stream()
             .flatMap(
@@ -197,8 +195,10 @@ final class ModifyReferenceOperator implements Operator {
     return Futures.runSequentially(
         RepeatedCalls.combineRuns(calls),
         call ->
-            copies
-                .executeOnShards(otherShardIds, call)
+            ReferenceCopies.executeOnCopies(
+                    copies,
+                    gateway.getCatalog().shardIds().stream().filter(shardId -> shardId != homeShardId).toList(),
+                    call)
                 .thenAccept(replies -> checkRowCounts(call, replies)));
   }
 

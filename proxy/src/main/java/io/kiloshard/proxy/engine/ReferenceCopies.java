@@ -1,5 +1,10 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.StaleCatalogException;
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
@@ -45,6 +50,44 @@ public final class ReferenceCopies {
   public static CompletableFuture<?> lockMembership(
       ShardGateway home, ShardGateway copies, Table table) {
     return lockCopies(home, copies, table, "ROW EXCLUSIVE");
+  }
+
+  /**
+   * Runs {@code call} on those of {@code shardIds} that remain members. {@link #lockMembership}
+   * excludes joins, but not removals.
+   */
+  static CompletableFuture<List<Result>> executeOnCopies(
+      ShardGateway gateway, List<Integer> shardIds, ShardCall call) {
+    Catalog planned = gateway.getCatalog();
+    var staleShardIds = new ArrayList<Integer>();
+    var results = new ArrayList<Result>();
+    return Futures.mapConcurrently(
+            shardIds,
+            shardId ->
+                gateway
+                    .executeOnShard(shardId, call)
+                    .thenApply(results::add)
+                    .exceptionallyCompose(
+                        failure ->
+                            SqlException.from(failure) instanceof StaleCatalogException
+                                ? CompletableFuture.completedFuture(staleShardIds.add(shardId))
+                                : CompletableFuture.failedFuture(failure)))
+        .thenCompose(
+            _ -> {
+              if (staleShardIds.isEmpty()) {
+                return CompletableFuture.completedFuture(results);
+              }
+              gateway.adoptNewestCatalog();
+              Catalog newest = gateway.getCatalog();
+              if (newest.version() == planned.version()
+                  || newest.schemaVersion() != planned.schemaVersion()
+                  || !planned.shardIds().containsAll(newest.shardIds())) {
+                throw new StaleCatalogException();
+              }
+              staleShardIds.retainAll(newest.shardIds());
+              return executeOnCopies(gateway, staleShardIds, call)
+                  .thenApply(others -> Stream.concat(results.stream(), others.stream()).toList());
+            });
   }
 
   private static ShardCall createLockCall(Table table, String mode) {

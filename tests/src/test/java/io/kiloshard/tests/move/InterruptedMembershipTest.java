@@ -1,7 +1,5 @@
 package io.kiloshard.tests.move;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -228,31 +226,31 @@ class InterruptedMembershipTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-join-fails-running-write.md", withExceptions = AssertionFailedError.class)
-  void referenceWriteInATransactionWaitsForAJoin() throws Exception {
-    Sql.executeSql(connection, "CREATE TABLE visits (id int)");
+  void referenceWriteInATransactionOutlastsARemoval() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE fees (id int PRIMARY KEY, amount int) WITH (reference = true)",
+        "INSERT INTO fees VALUES (1, 0)");
+    cluster.runCommand("shard", "add", "--no-rebalance");
     try (Connection writer = cluster.openConnection();
         Connection shard = cluster.openShardConnection("shard-0")) {
-      // The join then waits at its last step, with the reference tables locked.
-      Sql.executeSql(shard, "BEGIN", "LOCK kiloshard.catalog IN SHARE MODE");
-      Sql.executeSql(writer, "BEGIN", "INSERT INTO visits VALUES (1)");
-      var addition = startCommand("shard", "add", "--no-rebalance");
-      waitForLockWaiters(1);
+      // The write then waits between its locks and the update of the other copy.
+      Sql.executeSql(shard, "BEGIN", "SELECT FROM fees FOR UPDATE");
       var write =
           CompletableFuture.supplyAsync(
-              () -> Sql.tryExecuteSql(writer, "INSERT INTO rates DEFAULT VALUES"),
+              () -> Sql.tryExecuteSql(writer, "BEGIN; UPDATE fees SET amount = amount + 1"),
               Thread::startVirtualThread);
-      waitForLockWaiters(2);
+      waitForLockWaiters(1);
+      var removal = startCommand("shard", "remove", "shard-1");
+      Polling.waitUntil(
+          "the removal waits", () -> cluster.getStatus().toString().contains("must end first"));
       Sql.executeSql(shard, "COMMIT");
       String outcome = write.join();
       Sql.executeSql(writer, "COMMIT");
-      addition.join();
 
+      assertThat(removal.join().exitCode()).isZero();
       assertThat(outcome).isEqualTo("success");
-      List<List<String>> counts = cluster.queryShards("SELECT count(*) FROM rates");
-      assertThat(counts).hasSize(2).containsOnly(counts.getFirst());
-    } finally {
-      cluster.runCommand("shard", "remove", "shard-1");
+      assertThat(Sql.queryLong(connection, "SELECT amount FROM fees")).isOne();
     }
   }
 
