@@ -1,13 +1,11 @@
 package io.kiloshard.agent.move;
 
-import java.util.Map;
-import java.util.stream.Collectors;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.InternalCall;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,6 +15,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -24,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -183,7 +183,9 @@ final class ImportWriter implements AutoCloseable {
           var statements = new ArrayList<>(List.of(LockRetry.SET_TIMEOUT_SQL));
           for (List<RowChange> tableChanges : changesByTable.values()) {
             List<RowChange> current =
-                tableChanges.stream().filter(change -> !change.moving().isObsolete(catalog)).toList();
+                tableChanges.stream()
+                    .filter(change -> !change.moving().isObsolete(catalog))
+                    .toList();
             if (!current.isEmpty()) {
               statements.add(formatSetSearchPath(current.getFirst().moving()));
               current.forEach(change -> statements.add(change.sql()));

@@ -197,7 +197,9 @@ final class ModifyReferenceOperator implements Operator {
         call ->
             ReferenceCopies.executeOnCopies(
                     copies,
-                    gateway.getCatalog().shardIds().stream().filter(shardId -> shardId != homeShardId).toList(),
+                    gateway.getCatalog().shardIds().stream()
+                        .filter(shardId -> shardId != homeShardId)
+                        .toList(),
                     call)
                 .thenAccept(replies -> checkRowCounts(call, replies)));
   }

@@ -1,11 +1,9 @@
 package io.kiloshard.proxy.engine;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -14,9 +12,11 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Runs statements on the copies of a reference table, inside a transaction. */
 public final class ReferenceCopies {
