@@ -54,7 +54,7 @@ final class Dispatcher {
   private final SessionSettings settings;
   private final ReadValidator.Round round;
   private final RetryState retryState = new RetryState();
-  private final CompletableFuture<Void> roundRejection = new CompletableFuture<>();
+
   private @Nullable ReadScope readScope;
   private @Nullable ShardCall lastCall;
   private @Nullable ShardStatement lastDescribed;
@@ -181,8 +181,7 @@ final class Dispatcher {
             client,
             statement,
             round.key instanceof CommitWatch watch ? watch : null,
-            reply -> validateReply(read, reply),
-            roundRejection)
+            reply -> validateReply(read, reply))
         : null;
   }
 
@@ -400,8 +399,10 @@ final class Dispatcher {
   }
 
   void recordPartError(int shardId, SqlException error) {
-    if (error instanceof ReadConflictException) {
-      roundRejection.complete(null);
+    if (error instanceof ReadConflictException
+        && lastCall != null
+        && lastCall.statement().access() != Access.READ) {
+      statement.rejectAttempt();
     }
     if (statement.cancellation == null
         && error.hasSqlState(SqlState.OVERLOADED)

@@ -300,9 +300,7 @@ final class ReadValidator {
     locksExistingKeys = previous.locksExistingKeys;
     WriteLocks earlier = previous.earlierWriteLocks;
     earlierWriteLocks =
-        earlier != null && earlier.getWriteCount() > previous.writeLocks.getWriteCount()
-            ? earlier
-            : previous.writeLocks;
+        earlier != null && earlier.supersedes(previous.writeLocks) ? earlier : previous.writeLocks;
   }
 
   /** Must be called with the first batch of each call that writes or locks. */

@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.ReadPlan;
@@ -202,7 +203,9 @@ public final class SessionGateway extends RoutingGateway {
   /** Fails the current statement with {@code reason}, unless it finishes first. */
   public void cancelStatement(SqlException reason) {
     statement.cancellation = reason;
-    statement.cancelRequests();
+    statement.contactedShardIds.stream()
+        .forEach(
+            shardId -> client.sendRequest(new ShardRequest.Cancel(shardId, statement.queryId)));
   }
 
   /** Fails a commit that is waiting for a row. As in PostgreSQL, no timeout may do that. */

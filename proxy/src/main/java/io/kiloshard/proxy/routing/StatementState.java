@@ -3,13 +3,12 @@ package io.kiloshard.proxy.routing;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.LoadShedder;
-import io.kiloshard.proxy.transport.ShardClient;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +43,13 @@ final class StatementState {
 
   @Nullable SqlException cancellation;
 
-  private final ShardClient client;
-  private boolean isRejected;
+  /** Completes once validation has rejected a write, so that the others need not wait for rows. */
+  final CompletableFuture<Void> rejection = new CompletableFuture<>();
+
   private List<SqlException> previousNotices = List.of();
 
   StatementState(SessionGateway session, @Nullable ReadPlan readPlan) {
-    client = session.getClient();
+
     queryId = session.allocateQueryId();
     startMark = session.markEffects();
     reads = new ReadValidator(session, readPlan);
@@ -73,17 +73,9 @@ final class StatementState {
     return notices.stream().map(SqlException::getMessage).toList();
   }
 
-  void cancelRequests() {
-    contactedShardIds.stream()
-        .forEach(shardId -> client.sendRequest(new ShardRequest.Cancel(shardId, queryId)));
-  }
-
-  /** Fails the running requests with a {@link ReadConflictException}. */
+  /** Fails the slow writes with a {@link ReadConflictException}. */
   void rejectAttempt() {
-    if (!isRejected) {
-      isRejected = true;
-      cancelRequests();
-    }
+    rejection.complete(null);
   }
 
   /** Replaces a shard's cancellation error by the reason for which the proxy cancelled. */
@@ -91,7 +83,9 @@ final class StatementState {
     if (!error.hasSqlState(SqlState.QUERY_CANCELED)) {
       return error;
     }
-    return cancellation != null ? cancellation : isRejected ? new ReadConflictException() : error;
+    return cancellation != null
+        ? cancellation
+        : rejection.isDone() ? new ReadConflictException() : error;
   }
 
   @Nullable SqlException getCancellation() {

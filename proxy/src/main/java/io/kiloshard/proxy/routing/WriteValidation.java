@@ -20,9 +20,6 @@ final class WriteValidation {
   private final @Nullable CommitWatch watch;
   private final Function<ShardReply.Completed, CompletableFuture<Boolean>> validator;
 
-  /** Completes when another call of the round has been rejected. */
-  private final CompletableFuture<Void> roundRejection;
-
   /** Null until the shard has reported the snapshot. */
   private @Nullable CompletableFuture<Boolean> earlyVerdict;
 
@@ -32,13 +29,11 @@ final class WriteValidation {
       ShardClient client,
       StatementState statement,
       @Nullable CommitWatch watch,
-      Function<ShardReply.Completed, CompletableFuture<Boolean>> validator,
-      CompletableFuture<Void> roundRejection) {
+      Function<ShardReply.Completed, CompletableFuture<Boolean>> validator) {
     this.client = client;
     this.statement = statement;
     this.watch = watch;
     this.validator = validator;
-    this.roundRejection = roundRejection;
   }
 
   /** Must be called when the write is sent, so that no other request of its part is running. */
@@ -55,7 +50,7 @@ final class WriteValidation {
                 client
                     .sendRequest(new ShardRequest.AwaitSnapshot(shardId, transactionId))
                     .thenAccept(this::validateSnapshot);
-                roundRejection.thenRun(this::cancelWrite);
+                statement.rejection.thenRun(() -> cancelWrite(shardId));
               }
             });
   }
@@ -84,7 +79,7 @@ final class WriteValidation {
     earlyVerdict.thenAccept(
         isValid -> {
           if (!isValid) {
-            cancelWrite();
+            statement.rejectAttempt();
           }
         });
     if (watch != null) {
@@ -92,9 +87,9 @@ final class WriteValidation {
     }
   }
 
-  private void cancelWrite() {
+  private void cancelWrite(int shardId) {
     if (isRunning) {
-      statement.rejectAttempt();
+      client.sendRequest(new ShardRequest.Cancel(shardId, statement.queryId));
     }
   }
 }
