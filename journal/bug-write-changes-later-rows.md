@@ -21,7 +21,12 @@ Pipelines keep the old rule, because their later statements must see what an ear
 | The wait was shorter than the probe's interval | Each commit on the write's rows first probes it |
 | The statement queued in the agent | Validated writes, and those without a unique key, bypass the queue, up to a sixth of `shard_max_connections` at a time |
 | The row's key changed | A located write is restricted only to the columns that cannot change, so PostgreSQL follows the row |
-| `LIMIT … FOR UPDATE` read its candidates again after each missing one | Only if the key can change. It admits a new key only in the missing row's bucket, on a row that is locked, as PostgreSQL leaves the row that it has waited for |
+| `LIMIT … FOR UPDATE` read its candidates again after each missing one | Only if the key can change. It admits a new key only in the bucket of an earlier candidate |
+
+**A slow scan** had neither a wait nor a new transaction ID, so its cut held commits for up to 5 s and it never finished (a model tester's `bulk_write_starves_beside_inserts`). The probe now also accepts a
+`backend_xmin` after BindComplete, unless the transaction has an open portal.
+
+**Failed attempt.** Admitting a new key only in the missing row's bucket, on a row with an `xmax`, skipped the candidates that the holder had renumbered (`limited_lock_skips_renumbered_rows`). Only the row that was waited for stays locked.
 
 **Wrong guess.** The early validation first covered only the waiting part. The part that had finished was rejected, and the scatter still waited for the other.
 
@@ -32,7 +37,7 @@ The request travels with an empty `TakeCut`, which an agent of 593509b0 refuses.
 
 **What remains.** A statement that waits in the agent has no backend, and so no snapshot yet: in the queue of a row that it names by a unique key, beyond those 16, for a backend, or for escrow reservations.
 No fix exists without a backend for each waiter, which [filled the pools](hot-rows.md). `WaitingWriteTest.queuedWriteByUniqueKeyKeepsAReinsertedRow` is expected to fail.
-`LIMIT … FOR UPDATE` also reads again once its 32 spare candidates are gone.
+`LIMIT … FOR UPDATE` cannot tell a candidate's new key from a later row in its bucket, so `limitedLockReturnsNoLaterRowOfTheSameShardKey` is expected to fail. It also reads again once its 32 spare candidates are gone.
 
 **Tests.** `WaitingWriteTest`, `InterleavingTest.waitingDeleteSeesNoLaterSnapshot` and `queuedDeleteKeepsALaterRow`. `LocateRowsTest.updatesAllMatchingRowsOfTransactionThatCommitsBeforeItsWrite` asserted the bug, with a row lock.
 It now delays the write's snapshot with a table lock.

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.agent.admission.RowQueues.LockState;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -35,11 +36,11 @@ public record LockProbe(BackendPool pool, ScheduledExecutorService eventLoop)
   }
 
   @Override
-  public CompletableFuture<Boolean> probeLock(PendingStatement statement) {
+  public CompletableFuture<LockState> probeLock(PendingStatement statement) {
     RowTarget target = statement.profile.statement.effects().rowTarget();
     RowTarget.LockQuery query = target == null ? null : target.lockQuery();
     if (query == null) {
-      return CompletableFuture.completedFuture(false);
+      return CompletableFuture.completedFuture(LockState.UNKNOWN);
     }
     var commands = new ArrayList<Command>();
     commands.add(Command.ofUnprepared("BEGIN"));
@@ -60,13 +61,15 @@ public record LockProbe(BackendPool pool, ScheduledExecutorService eventLoop)
                                 .whenComplete(
                                     (_, _) ->
                                         pool.releaseBackend(BackendPool.Purpose.SHARED, backend))
-                                .thenApply(
-                                    _ ->
-                                        outcome.error() != null
-                                            && outcome
-                                                .error()
-                                                .hasSqlState(SqlState.LOCK_NOT_AVAILABLE))))
-        .exceptionally(_ -> false);
+                                .thenApply(_ -> classifyOutcome(outcome.error()))))
+        .exceptionally(_ -> LockState.UNKNOWN);
+  }
+
+  private static LockState classifyOutcome(@Nullable SqlException error) {
+    if (error == null) {
+      return LockState.FREE;
+    }
+    return error.hasSqlState(SqlState.LOCK_NOT_AVAILABLE) ? LockState.BLOCKED : LockState.UNKNOWN;
   }
 
   private static Command createCommand(RowTarget.LockQuery query, ShardCall call) {

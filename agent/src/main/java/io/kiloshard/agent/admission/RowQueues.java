@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * waiter is therefore probed before it counts as blocked, and leaves the queue if it is not.
  *
  * <p>A statement takes its snapshot when it leaves the queue. Those whose rows depend on that
- * snapshot therefore wait in PostgreSQL, up to a limit for the shard.
+ * snapshot therefore wait in PostgreSQL, up to a limit for the shard. So do those that cannot be
+ * probed.
  */
 public final class RowQueues {
   /** A head that has run for this long is assumed to wait for a long transaction. */
@@ -42,10 +43,17 @@ public final class RowQueues {
     FINISHED
   }
 
+  /** Whether a statement would wait for a lock now. */
+  public enum LockState {
+    BLOCKED,
+    FREE,
+    UNKNOWN
+  }
+
   /** What the queues need from PostgreSQL and the event loop. */
   public interface Host {
-    /** Completes with true only if {@code statement} would wait for a lock now. Never fails. */
-    CompletableFuture<Boolean> probeLock(PendingStatement statement);
+    /** Never fails. */
+    CompletableFuture<LockState> probeLock(PendingStatement statement);
 
     /** Returns null if {@code statement} has no lock_timeout. */
     @Nullable Future<?> scheduleLockTimeout(PendingStatement statement, Runnable task);
@@ -81,16 +89,19 @@ public final class RowQueues {
         || !(statement.isValidatedWrite() || key.indexName().equals(RowTarget.NO_INDEX))) {
       return false;
     }
-    unqueuedWaiters.removeIf(PendingRequest::isFinished);
     // A cut holds commits until its write has a snapshot, possibly the one that the head awaits.
     ReadScope scope = statement.request.readScope();
-    if (unqueuedWaiters.size() >= maxUnqueuedCount && (scope == null || scope.cutId() == 0)) {
+    if (!tryAddUnqueued(statement) && (scope == null || scope.cutId() == 0)) {
       return false;
     }
-    unqueuedWaiters.add(statement);
     head.statement.hasWaitedForRow = true;
     statement.hasWaitedForRow = true;
     return true;
+  }
+
+  private boolean tryAddUnqueued(PendingStatement statement) {
+    unqueuedWaiters.removeIf(PendingRequest::isFinished);
+    return unqueuedWaiters.size() < maxUnqueuedCount && unqueuedWaiters.add(statement);
   }
 
   /** Whether a batch would probably have to wait for the row of {@code statement}. */
@@ -211,9 +222,11 @@ public final class RowQueues {
         probe =
             host.probeLock(statement)
                 .thenAccept(
-                    wouldWait -> {
-                      isBlocked = wouldWait;
-                      if (!wouldWait) {
+                    state -> {
+                      isBlocked =
+                          state == LockState.BLOCKED
+                              || state == LockState.UNKNOWN && !tryAddUnqueued(statement);
+                      if (!isBlocked) {
                         endWait(Turn.RUN);
                       }
                     });

@@ -6,6 +6,7 @@ import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardStatement;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -26,6 +27,7 @@ public final class SnapshotProbes {
           """
           SELECT FROM pg_catalog.pg_stat_get_activity($1::int)
            WHERE wait_event IN ('transactionid', 'tuple') OR $2::bool AND backend_xid IS NOT NULL
+              OR $3::bool AND backend_xmin IS NOT NULL
           """);
 
   private final BackendPool pool;
@@ -41,13 +43,15 @@ public final class SnapshotProbes {
    * Probes {@code statement}, which backend {@code pid} is about to run, until it has its snapshot.
    *
    * @param isFirstWrite whether the backend had no transaction ID before the statement
+   * @return what to run once any snapshot of the backend can only be the statement's
    */
-  public void startProbe(PendingStatement statement, int pid, boolean isFirstWrite) {
+  public Runnable startProbe(PendingStatement statement, int pid, boolean isFirstWrite) {
     var probe =
         new Probe(
             statement, Parameters.ofText(Integer.toString(pid), Boolean.toString(isFirstWrite)));
     probes.add(probe);
     probe.scheduleQuery();
+    return () -> probe.isBound = true;
   }
 
   /**
@@ -67,6 +71,7 @@ public final class SnapshotProbes {
 
   private final class Probe {
     final PendingStatement statement;
+    boolean isBound;
     private final Parameters parameters;
     private CompletableFuture<Void> runningQuery = DONE;
     private @Nullable CompletableFuture<Void> nextQuery;
@@ -101,7 +106,9 @@ public final class SnapshotProbes {
         return DONE;
       }
       if (runningQuery.isDone()) {
-        var query = new Command(SELECT_PROGRESS, parameters);
+        var query =
+            new Command(
+                SELECT_PROGRESS, parameters.appendTexts(List.of(Boolean.toString(isBound))));
         runningQuery =
             pool.runReserved(BackendPool.SUPERUSER_SETTINGS, query)
                 .handle(

@@ -33,6 +33,7 @@ public final class Command {
 
   final Parameters parameters;
   byte @Nullable [] copyData;
+  @Nullable Runnable bindListener;
   boolean describeOnly;
   boolean unnamed;
   boolean isParsed;
@@ -96,6 +97,15 @@ public final class Command {
 
   public @Nullable SqlException getSegmentError() {
     return segmentError;
+  }
+
+  /**
+   * Runs {@code listener} once PostgreSQL has bound the statement. From then on, the backend has a
+   * snapshot only for its execution, or for a named portal that was open before.
+   */
+  public Command withBindListener(Runnable listener) {
+    bindListener = listener;
+    return this;
   }
 
   public Command withUnnamedStatement() {

@@ -86,7 +86,14 @@ final class CommandEncoder {
         FrontendMessages.writeDescribeStatement(output, statementName);
         return;
       }
+      if (command.bindListener != null) {
+        // The unnamed portal of a finished query keeps its snapshot.
+        FrontendMessages.writeClosePortal(output, "");
+      }
       FrontendMessages.writeBind(output, portalName, statementName, command.parameters);
+      if (command.bindListener != null) {
+        FrontendMessages.writeFlush(output);
+      }
     }
     if (command.rowLimit == ShardCall.NO_ROWS) {
       // Execute cannot request zero rows. The RowDescription ends the command instead.

@@ -97,6 +97,12 @@ final class ResponseDecoder extends ByteToMessageDecoder {
   private void handleMessage(byte type, ByteBuf body) {
     switch (type) {
       case '1' -> commands.get(commandIndex).isParsed = true; // ParseComplete
+      case '2' -> { // BindComplete
+        Runnable listener = commands.get(commandIndex).bindListener;
+        if (listener != null) {
+          listener.run();
+        }
+      }
       case 'C' -> commands.get(commandIndex++).commandTag = ResponseBodies.readString(body);
       case 's' -> commands.get(commandIndex++).suspended = true;
       case 'I', 'n' -> commandIndex++; // EmptyQueryResponse, NoData

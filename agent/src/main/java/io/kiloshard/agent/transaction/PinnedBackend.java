@@ -398,7 +398,10 @@ final class PinnedBackend {
     if (statement.mayWrite() && statement.awaitsSnapshot()) {
       boolean isFirstWrite =
           !hasWritten && !statement.profile.statement.effects().hasFlag(Effects.Flag.CALLS_NEXTVAL);
-      shard.snapshotProbes().startProbe(statement, getPid(), isFirstWrite);
+      Runnable bindListener = shard.snapshotProbes().startProbe(statement, getPid(), isFirstWrite);
+      if (!current.portals().hasOpenPortal()) {
+        command.withBindListener(bindListener);
+      }
     }
     hasWritten |= statement.mayWrite() && statement.getAccess() != Access.TRANSACTION_CONTROL;
     if (hasRunDdl

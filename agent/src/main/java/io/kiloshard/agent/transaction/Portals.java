@@ -43,6 +43,10 @@ final class Portals {
     this.storage = storage;
   }
 
+  boolean hasOpenPortal() {
+    return !progressById.isEmpty();
+  }
+
   int allocatePortalId() {
     return ++lastPortalId;
   }

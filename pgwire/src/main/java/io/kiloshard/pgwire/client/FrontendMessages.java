@@ -72,6 +72,10 @@ public final class FrontendMessages {
     endMessage(output, beginMessage(output, 'c'));
   }
 
+  public static void writeFlush(ByteBuf output) {
+    endMessage(output, beginMessage(output, 'H'));
+  }
+
   public static void writeSync(ByteBuf output) {
     endMessage(output, beginMessage(output, 'S'));
   }

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Locks the first rows of a scatter and no others. It reads candidates without locks, and then
@@ -27,17 +26,21 @@ final class LimitedLock {
 
   private static final int PREFIX_GROWTH_FACTOR = 4;
 
-  /** The leading candidates after a wait, and the leading ones of those that can have a new key. */
-  record NewestRows(RowBatch candidates, RowBatch successors) {}
-
   private final LongFunction<CompletableFuture<RowBatch>> candidateReader;
-  private final @Nullable LongFunction<CompletableFuture<NewestRows>> newestReader;
+  private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
   private final boolean skipsLockedRows;
-
+  private final boolean hasImmutableKeys;
   private final Set<ByteBuffer> seenCandidates = new HashSet<>();
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
+
+  /** The keys that were missing once, and that another row may have taken. */
+  private final Set<ByteBuffer> retriedCandidates = new HashSet<>();
+
+  /** The buckets of all candidates so far. A row never leaves its bucket. */
+  private BucketSet candidateBuckets = BucketSet.EMPTY;
+
   private RowBatch pendingCandidates = RowBatch.EMPTY;
   private long missingCount;
   private long prefixLength;
@@ -47,20 +50,22 @@ final class LimitedLock {
    * Prepares to lock {@code rowCount} rows.
    *
    * @param candidateReader returns at most the given number of leading candidates
-   * @param newestReader null if no key can change
+   * @param unvalidatedReader does the same, and is not rejected by the commit that a lock has
+   *     waited for
    * @param rowLocker returns the complete results for those candidates that it could lock
    */
   LimitedLock(
       long rowCount,
       boolean skipsLockedRows,
+      boolean hasImmutableKeys,
       LongFunction<CompletableFuture<RowBatch>> candidateReader,
-      @Nullable LongFunction<CompletableFuture<NewestRows>> newestReader,
+      LongFunction<CompletableFuture<RowBatch>> unvalidatedReader,
       Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
     this.candidateReader = candidateReader;
-    this.newestReader = newestReader;
+    this.unvalidatedReader = unvalidatedReader;
     this.rowLocker = rowLocker;
     this.skipsLockedRows = skipsLockedRows;
-
+    this.hasImmutableKeys = hasImmutableKeys;
     missingCount = rowCount;
     prefixLength = Math.min(rowCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
   }
@@ -97,6 +102,7 @@ final class LimitedLock {
                   .filter(seenCandidates::add)
                   .forEach(row -> unseen.appendRow(rows.data(), row.position()));
               pendingCandidates = unseen.build();
+              candidateBuckets = candidateBuckets.union(BucketSet.of(listBuckets(rows)));
               mayHaveMoreCandidates = rows.rowCount() == prefixLength;
               prefixLength *= mayHaveMoreCandidates ? PREFIX_GROWTH_FACTOR : 1;
             });
@@ -116,27 +122,30 @@ final class LimitedLock {
                   .forEach(lockedResults::add);
               missingCount -= lockedCount;
               mayHaveMoreCandidates |= lockedCount < count && skipsLockedRows;
-              return lockedCount < count && !skipsLockedRows && newestReader != null
-                  ? addChangedKeys(newestReader, BucketSet.of(listBuckets(candidates)))
-                  : CompletableFuture.allOf();
+              if (lockedCount == count || skipsLockedRows || hasImmutableKeys) {
+                return CompletableFuture.allOf();
+              }
+              if (lockedCount == 0) {
+                listCandidates(candidates).stream()
+                    .filter(retriedCandidates::add)
+                    .forEach(seenCandidates::remove);
+              }
+              return addChangedKeys();
             });
   }
 
   /**
-   * A missing row may still match under a new key, and precede the pending ones. It is then a
-   * successor in the same bucket. All other new rows were committed after the statement began.
+   * A missing or pending row may still match under a new key. The new rows of the buckets without a
+   * candidate were committed after the statement began, so they stay out.
    */
-  private CompletableFuture<Void> addChangedKeys(
-      LongFunction<CompletableFuture<NewestRows>> reader, BucketSet buckets) {
+  private CompletableFuture<Void> addChangedKeys() {
     Set<ByteBuffer> pending = Set.copyOf(listCandidates(pendingCandidates));
     long length =
         seenCandidates.size() + Math.min(missingCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
-    return reader
+    return unvalidatedReader
         .apply(length)
         .thenAccept(
-            newest -> {
-              RowBatch rows = newest.candidates();
-              Set<ByteBuffer> successors = Set.copyOf(listCandidates(newest.successors()));
+            rows -> {
               List<ByteBuffer> found = listCandidates(rows);
               int[] foundBuckets = listBuckets(rows);
               seenCandidates.removeAll(pending);
@@ -144,8 +153,7 @@ final class LimitedLock {
               for (int index = 0; index < found.size(); index++) {
                 ByteBuffer row = found.get(index);
                 if ((pending.contains(row)
-                        || successors.contains(row)
-                            && buckets.contains(foundBuckets[index])
+                        || candidateBuckets.contains(foundBuckets[index])
                             && isInKnownRange(found, index, pending))
                     && seenCandidates.add(row)) {
                   kept.appendRow(rows.data(), row.position());

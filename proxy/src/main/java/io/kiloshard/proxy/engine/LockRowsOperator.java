@@ -9,7 +9,6 @@ import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.LimitClause;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LockRowsNode}. */
 record LockRowsOperator(
@@ -18,7 +17,7 @@ record LockRowsOperator(
     ScatterOperator locker,
     LimitClause range,
     boolean skipsLockedRows,
-    @Nullable ScatterOperator successorRows,
+    boolean hasImmutableKeys,
     IntermediateMemory memory)
     implements Operator {
   @Override
@@ -35,10 +34,14 @@ record LockRowsOperator(
             new LimitedLock(
                     rows.getEnd(),
                     skipsLockedRows,
-                    count -> readRows(candidateRows, results, results.getContext(), count),
-                    successorRows == null
-                        ? null
-                        : count -> readAgain(successorRows, results, count),
+                    hasImmutableKeys,
+                    count -> readCandidates(results, results.getContext(), count),
+                    count ->
+                        readCandidates(
+                            results,
+                            SubstatementContext.createContext(
+                                context, results.getContext().getGateway().withoutValidation()),
+                            count),
                     batch -> lockCandidates(results, batch))
                 .lockRows()
                 .thenCompose(locked -> locker.mergeResults(locked, rows)));
@@ -54,22 +57,9 @@ record LockRowsOperator(
         locker.explain(context, candidates.bindUnknownRows(parameters)));
   }
 
-  /** The commit for which the lock has waited would reject a validated read. */
-  private CompletableFuture<LimitedLock.NewestRows> readAgain(
-      ScatterOperator successors, IntermediateResults results, long rowCount) {
-    QueryContext context =
-        SubstatementContext.createContext(
-            results.getContext(), results.getContext().getGateway().withoutValidation());
-    return readRows(candidateRows, results, context, rowCount)
-        .thenCompose(
-            rows ->
-                readRows(successors, results, context, rowCount)
-                    .thenApply(locked -> new LimitedLock.NewestRows(rows, locked)));
-  }
-
-  private CompletableFuture<RowBatch> readRows(
-      ScatterOperator source, IntermediateResults results, QueryContext context, long rowCount) {
-    return source
+  private CompletableFuture<RowBatch> readCandidates(
+      IntermediateResults results, QueryContext context, long rowCount) {
+    return candidateRows
         .readRange(
             context,
             results.getParameters().withResultFormats(candidates.getResultFormats()),

@@ -90,7 +90,7 @@ final class PlanCompiler {
               compileRowSource(node.locker()),
               node.range(),
               node.skipsLockedRows(),
-              node.successors() == null ? null : compileRowSource(node.successors()),
+              node.hasImmutableKeys(),
               memory);
       case LockReferenceRowsNode node ->
           new LockReferenceRowsOperator(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param locking the FOR UPDATE clause, or an empty string
  * @param lockCandidates null unless the step locks a limited number of rows. It then lists the
  *     bucket and the keys of each row in order, and the step locks only the rows that it is given
- * @param successors as {@link io.kiloshard.sql.plan.LockRowsNode#successors}
+ * @param hasImmutableKeys whether no UPDATE can change the keys that {@code lockCandidates} lists
  */
 record Merge(
     int visibleColumnCount,
@@ -21,8 +21,8 @@ record Merge(
     LimitClause range,
     String locking,
     @Nullable Intermediate lockCandidates,
-    @Nullable Step successors) {
-  Merge withSuccessors(Step step) {
-    return new Merge(visibleColumnCount, sortKeys, range, locking, lockCandidates, step);
+    boolean hasImmutableKeys) {
+  Merge withImmutableKeys() {
+    return new Merge(visibleColumnCount, sortKeys, range, locking, lockCandidates, true);
   }
 }

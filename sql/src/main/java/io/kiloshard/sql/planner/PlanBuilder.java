@@ -107,7 +107,7 @@ final class PlanBuilder {
               item.nullsFirst()));
     }
     return scatter.withMerge(
-        new Merge(visibleCount, sortColumns, range, locking, lockCandidates, null));
+        new Merge(visibleCount, sortColumns, range, locking, lockCandidates, false));
   }
 
   Step concatenateRows(Step scatter) {

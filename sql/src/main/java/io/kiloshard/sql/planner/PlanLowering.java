@@ -97,7 +97,7 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters, PlanningCo
           rows,
           merge.range(),
           Lexer.tokenize(merge.locking()).stream().anyMatch(token -> token.is("locked")),
-          merge.successors() == null ? null : createRowSource(merge.successors(), null));
+          merge.hasImmutableKeys());
     }
     return merge.range().equals(LimitClause.ALL) ? rows : new LimitNode(rows, merge.range());
   }

@@ -155,12 +155,8 @@ final class ScatterPlanner {
       return null;
     }
     String locking = query.locking() == null ? "" : query.locking().getText(planner.getSql());
-    boolean locksCandidates = !locking.isEmpty() && range.hasLimit();
-    Step successors = locksCandidates ? planSuccessors(range) : null;
     Intermediate candidates =
-        locksCandidates
-            ? builder.allocateParameters(Binding.Role.CANDIDATES, planLockCandidates(range, ""))
-            : null;
+        locking.isEmpty() || !range.hasLimit() ? null : planLockCandidates(range);
     String condition =
         candidates == null
             ? ""
@@ -176,26 +172,13 @@ final class ScatterPlanner {
       return null;
     }
     planner.recordLocks(block, anchor);
-    if (successors != null) {
-      merged = merged.withMerge(requireNonNull(merged.merge()).withSuccessors(successors));
+    if (candidates != null
+        && block.getSources().stream().allMatch(ScatterPlanner::hasImmutableKey)) {
+      merged = merged.withMerge(requireNonNull(merged.merge()).withImmutableKeys());
     }
     return block.getSubtreeSources().size() == 1 && !block.hasTrait(Trait.AGGREGATED)
         ? merged.asLookupOf(anchor.tables().getFirst())
         : merged;
-  }
-
-  /** PostgreSQL keeps the lock on a row's newest version even if that fails the condition. */
-  private @Nullable Step planSuccessors(LimitClause range) {
-    String condition =
-        block.getSources().stream()
-            .filter(
-                source ->
-                    source.isLocked() && source.getTable() != null && !hasImmutableKey(source))
-            .map(
-                source ->
-                    "%1$s.xmax <> 0 AND %1$s.xmax <> %1$s.xmin".formatted(source.getQualifier()))
-            .collect(joining(" OR "));
-    return condition.isEmpty() ? null : planLockCandidates(range, '(' + condition + ')');
   }
 
   private static boolean hasImmutableKey(Source source) {
@@ -207,7 +190,7 @@ final class ScatterPlanner {
   }
 
   /** With the LIMIT on each shard, every shard would lock that many rows. */
-  private Step planLockCandidates(LimitClause range, String condition) {
+  private Intermediate planLockCandidates(LimitClause range) {
     Step scatter =
         planner.createScatter(
             anchor,
@@ -219,13 +202,12 @@ final class ScatterPlanner {
                                 block.getSortTerms().stream()
                                     .map(term -> writer.renderTerm(block, term)))
                             .collect(joining(", ")),
-                        renderInput(
-                            writer.withCondition(condition), requireNonNull(block.getSelect()))));
+                        renderInput(writer, requireNonNull(block.getSelect()))));
     Step merged = builder.mergeRows(scatter, query.orderBy(), range, "", null);
     if (merged == null || range.withTies()) {
       throw QueryPlanner.createLockError();
     }
-    return merged;
+    return builder.allocateParameters(Binding.Role.CANDIDATES, merged);
   }
 
   /** Returns the list of a row's bucket and the values that identify it within the bucket. */

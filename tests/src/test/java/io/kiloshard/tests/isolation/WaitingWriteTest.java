@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,26 +158,78 @@ class WaitingWriteTest {
     query.get();
   }
 
+  /** The holder deletes the first candidate, and gives the others new keys or the free one. */
   @ParameterizedTest
-  @CsvSource({"merchant_id = 0, 2", "line = 5, 5"})
-  void limitedLockReturnsNoLaterRowOfTheSameShardKey(String change, String expectedLine)
-      throws Exception {
+  @ValueSource(strings = {"line + 10", "line - 1"})
+  void limitedLockFindsRenumberedRows(String newLine) throws Exception {
     createOrders();
     executeSql(
         holder,
-        formatInsert(2, 7),
+        "DELETE FROM orders WHERE line = 0 OR id = " + bank.getKey(1),
+        "INSERT INTO orders VALUES (%d, 2, 8), (%d, 2, 9)"
+            .formatted(bank.getKey(0), bank.getKey(1)),
         "BEGIN",
-        "UPDATE orders SET %s WHERE line = 1".formatted(change));
-    // The changed row keeps its position in the order.
-    String sql =
-        "SELECT line FROM orders WHERE merchant_id = 7 ORDER BY line % 4, id LIMIT 1 FOR UPDATE";
+        "DELETE FROM orders WHERE line = 1",
+        "UPDATE orders SET line = " + newLine);
     Future<?> query =
         startWaiter(
             connection ->
-                assertThat(queryRows(connection, sql)).containsExactly(List.of(expectedLine)));
-    executeSql(holder, formatInsert(4, 7), "COMMIT");
+                assertThat(
+                        queryRows(
+                            connection,
+                            "SELECT merchant_id FROM orders ORDER BY merchant_id LIMIT 1 FOR UPDATE"))
+                    .containsExactly(List.of("8")));
+    executeSql(holder, "COMMIT");
 
     query.get();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-write-changes-later-rows.md",
+      withExceptions = AssertionError.class)
+  void limitedLockReturnsNoLaterRowOfTheSameShardKey() throws Exception {
+    createOrders();
+    executeSql(holder, formatInsert(2, 7), "BEGIN", "DELETE FROM orders WHERE line = 1");
+    var line = new AtomicLong();
+    Future<?> query =
+        startWaiter(
+            connection ->
+                line.set(
+                    queryLong(
+                        connection,
+                        "SELECT line FROM orders WHERE merchant_id = 7 ORDER BY line LIMIT 1 FOR UPDATE")));
+    executeSql(holder, formatInsert(-1, 7), "COMMIT");
+    query.get();
+
+    assertThat(line).hasValue(2);
+  }
+
+  /**
+   * The statement has no new transaction ID and waits for no row, which would show its snapshot.
+   */
+  @Test
+  void slowWriteRunsOnceBesideCommits() throws Exception {
+    createOrders();
+    bank.runBeside(
+        connection -> {
+          executeSql(
+              connection,
+              "BEGIN",
+              "INSERT INTO orders SELECT %d + n, 5 FROM generate_series(0, 1) n ON CONFLICT DO NOTHING"
+                  .formatted(ThreadLocalRandom.current().nextInt(1000, 1_000_000_000)),
+              "COMMIT");
+          Thread.sleep(20);
+        },
+        1,
+        connection ->
+            executeSql(
+                connection,
+                "SET statement_timeout = '25s'",
+                "BEGIN",
+                "UPDATE savings SET visits = 1",
+                "UPDATE orders SET merchant_id = 8 WHERE CASE WHEN line = 1 THEN pg_sleep(6) IS NULL END",
+                "COMMIT"));
   }
 
   @Test

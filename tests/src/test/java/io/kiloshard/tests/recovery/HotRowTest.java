@@ -95,12 +95,13 @@ class HotRowTest {
     }
   }
 
-  /** The first ones wait in PostgreSQL, where they have their snapshots. */
-  @Test
-  void waitersWithTheSameConditionLeaveBackendsFree() throws Exception {
+  /** The first ones wait in PostgreSQL: for their snapshots, or because they cannot be probed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"line < 2", "line = 1 AND random() < 2"})
+  void waitersWithTheSameConditionLeaveBackendsFree(String condition) throws Exception {
     var waiters = new ArrayList<Future<?>>();
     for (int index = 0; index < WAITER_COUNT; index++) {
-      String sql = "UPDATE hot_rows SET value = value + 1 WHERE id = 1 AND line < 2";
+      String sql = "UPDATE hot_rows SET value = value + 1 WHERE id = 1 AND " + condition;
       waiters.add(index % 2 == 0 ? submitSql("BEGIN", sql, "COMMIT") : submitSql(sql));
     }
     waitUntil("a statement is queued", () -> hasWaiterOlderThan(1000));
