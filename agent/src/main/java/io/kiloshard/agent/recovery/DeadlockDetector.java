@@ -1,5 +1,7 @@
 package io.kiloshard.agent.recovery;
 
+import io.kiloshard.core.shard.AdvisoryLockCalls;
+import java.util.stream.Stream;
 import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -49,8 +51,10 @@ final class DeadlockDetector {
       """
       SELECT pid, pg_blocking_pids(pid), pid IN (
         SELECT pid FROM pg_locks WHERE locktype = 'relation' AND NOT granted
-           AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))
-      FROM unnest(?) AS pid""";
+           AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')), advisory.key
+      FROM unnest(?) AS pid LEFT JOIN (
+        SELECT pid, %s AS key FROM pg_locks WHERE locktype = 'advisory' AND NOT granted) AS advisory USING (pid)"""
+          .formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
 
   record WaitList(List<Wait> waits) {}
 
@@ -93,10 +97,10 @@ final class DeadlockDetector {
         }
       }
       waits.addAll(listBackendWaits(shard.getShardId(), backendWaiters, usesByPid.values()));
-      if (!slowPids.isEmpty() && usesByPid.size() > 1) {
+      if (!slowPids.isEmpty() && uses.size() > 1) {
         waits.addAll(
             shard.withConnection(
-                connection -> queryLockWaits(connection, shard.getShardId(), slowPids, usesByPid)));
+                connection -> queryLockWaits(connection, shard.getShardId(), slowPids, usesByPid, uses)));
       }
       waits.addAll(listQueuedWaits(uses, waits));
     } finally {
@@ -198,17 +202,22 @@ final class DeadlockDetector {
 
   /** Omits blockers that end by themselves: shared commits and prepared transactions. */
   private static List<Wait> queryLockWaits(
-      Connection connection, int shardId, List<Integer> pids, Map<Integer, BackendUse> usesByPid)
+      Connection connection, int shardId, List<Integer> pids, Map<Integer, BackendUse> usesByPid, List<BackendUse> uses)
       throws SQLException {
     List<Wait> waits = new ArrayList<>();
     try (var query = connection.prepareStatement(QUERY_LOCK_WAITS)) {
       query.setArray(1, connection.createArrayOf("int4", pids.toArray()));
       try (var rows = query.executeQuery()) {
         while (rows.next()) {
+          String advisoryKey = rows.getString(4);
           List<BackendUse> blockers =
-              Arrays.stream((Integer[]) rows.getArray(2).getArray())
-                  .map(usesByPid::get)
-                  .filter(Objects::nonNull)
+              Stream.concat(
+                      Arrays.stream((Integer[]) rows.getArray(2).getArray())
+                          .map(usesByPid::get)
+                          .filter(Objects::nonNull),
+                      advisoryKey == null
+                          ? Stream.empty()
+                          : uses.stream().filter(use -> advisoryKey.equals(use.advisoryKey())))
                   .toList();
           if (!blockers.isEmpty()) {
             waits.add(

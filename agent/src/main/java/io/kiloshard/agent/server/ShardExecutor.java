@@ -504,7 +504,7 @@ public final class ShardExecutor {
     return request instanceof PendingStatement statement
             && statement.awaitedPurpose == BackendPool.Purpose.SESSION_LOCK
         ? error.withHint(
-            "Each session-level advisory lock that is held or awaited uses a backend of the home"
+            "Each session-level advisory lock that is awaited, or held after a wait, uses a backend of the home"
                 + " shard. Raise shard_max_connections.")
         : error;
   }

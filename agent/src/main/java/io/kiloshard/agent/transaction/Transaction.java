@@ -65,6 +65,7 @@ public final class Transaction extends TransactionPart {
   private final PreparedFinisher finisher;
   private final AsynchronousCommits asynchronousCommits;
   private final TableDrains tableDrains;
+  private final SharedSessionLocks sharedLocks;
   private final PinnedBackend backend;
   private final EscrowPart escrow;
 
@@ -103,10 +104,12 @@ public final class Transaction extends TransactionPart {
       AsynchronousCommits asynchronousCommits,
       ShardEscrow shardEscrow,
       TableDrains tableDrains,
+      SharedSessionLocks sharedLocks,
       TransactionId id,
       Object origin) {
     super(table, id);
     this.tableDrains = tableDrains;
+    this.sharedLocks = sharedLocks;
     this.shard = shard;
     this.finisher = finisher;
     this.asynchronousCommits = asynchronousCommits;
@@ -142,7 +145,7 @@ public final class Transaction extends TransactionPart {
   void executeStatement(PendingStatement statement, Participation participation) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
-    if (statement.profile.checksSessionLock && backend.getPid() != 0) {
+    if (statement.profile.checksSessionLock && (backend.getPid() != 0 || sharedLocks.findLock(id) != null)) {
       enqueueOpenRequest(statement, () -> checkSessionLock(statement));
       return;
     }
@@ -162,9 +165,23 @@ public final class Transaction extends TransactionPart {
     }
     holdsSessionLock = true;
     shard.restartOnFailure(
-        backend
-            .runStatement(statement, statement.createCommand())
-            .thenAccept(statement::completeWithReply));
+        sharedLocks.findLock(id) != null
+            ? sharedLocks.runCheck(statement)
+            : backend
+                .runStatement(statement, statement.createCommand())
+                .thenAccept(statement::completeWithReply));
+  }
+
+  private void acquireSessionLock(PendingStatement statement) {
+    shard.restartOnFailure(
+        sharedLocks
+            .tryAcquireLock(id, statement)
+            .thenAccept(
+                _ -> {
+                  if (!statement.isFinished()) {
+                    runStatement(statement);
+                  }
+                }));
   }
 
   /**
@@ -199,7 +216,11 @@ public final class Transaction extends TransactionPart {
 
   private void admitStatement(PendingStatement statement, Participation participation) {
     usedTables = usedTables.union(statement.profile.listedTables);
-    var admission = new Admission(shard, statement, ticket, () -> runStatement(statement));
+    Runnable run =
+        statement.profile.takesSessionLock && backend.getPid() == 0
+            ? () -> acquireSessionLock(statement)
+            : () -> runStatement(statement);
+    var admission = new Admission(shard, statement, ticket, run);
     Runnable admit =
         () ->
             isolationCheck.admitStatement(
@@ -467,7 +488,7 @@ public final class Transaction extends TransactionPart {
 
   @Override
   protected CompletableFuture<Void> sendRollback() {
-    return backend.rollback();
+    return sharedLocks.releaseLock(id).thenCompose(_ -> backend.rollback());
   }
 
   @Override
@@ -482,6 +503,7 @@ public final class Transaction extends TransactionPart {
   @Override
   protected void releaseResources(boolean isCommitted) {
     escrow.releaseReservations(isCommitted);
+    shard.restartOnFailure(sharedLocks.releaseLock(id));
     tableDrains.endTransaction(this);
     shard.writes().endTransaction(id, isCommitted);
     if (ticket != null) {
@@ -493,7 +515,9 @@ public final class Transaction extends TransactionPart {
     RowQueues.Waiter waiter = findRowWaiter();
     TransactionId headId = waiter != null && waiter.sharesBlockers() ? waiter.findHeadId() : null;
     Set<TransactionId> blockerIds = escrow.findBlockers();
+    AdvisoryLockCalls.Lock sharedLock = sharedLocks.findLock(id);
     if (backend.getPid() == 0
+        && sharedLock == null
         && !backend.isWaitingForPool()
         && headId == null
         && !escrow.isUsed()
@@ -515,7 +539,8 @@ public final class Transaction extends TransactionPart {
             backend.isWaitingForPool(),
             statementMillis,
             headId,
-            blockerIds));
+            blockerIds,
+            sharedLock == null ? null : sharedLock.key()));
   }
 
   /** Describes a transaction that waits in the agent, or has reservations and no backend. */

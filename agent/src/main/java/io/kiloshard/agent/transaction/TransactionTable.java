@@ -47,6 +47,7 @@ public final class TransactionTable implements TransactionControl {
   private final AsynchronousCommits asynchronousCommits;
   private final PartTable<Transaction> parts;
   private final TableDrains tableDrains;
+  private final SharedSessionLocks sharedLocks;
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
   private volatile boolean hasLongTransaction;
@@ -58,6 +59,7 @@ public final class TransactionTable implements TransactionControl {
     this.escrow = escrow;
     this.autocommitRunner = autocommitRunner;
     finisher = new PreparedFinisher(shard);
+    sharedLocks = new SharedSessionLocks(shard);
     asynchronousCommits = new AsynchronousCommits(shard);
     parts =
         new PartTable<>(
@@ -249,6 +251,6 @@ public final class TransactionTable implements TransactionControl {
   private Transaction createTransaction(TransactionId id, Object origin) {
     return parts.addPart(
         new Transaction(
-            shard, parts, finisher, asynchronousCommits, escrow, tableDrains, id, origin));
+            shard, parts, finisher, asynchronousCommits, escrow, tableDrains, sharedLocks, id, origin));
   }
 }

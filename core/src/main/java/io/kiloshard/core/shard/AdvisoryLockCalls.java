@@ -1,5 +1,8 @@
 package io.kiloshard.core.shard;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.charset.StandardCharsets;
+import java.util.StringJoiner;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -30,7 +33,40 @@ public final class AdvisoryLockCalls {
   private static final Pattern ACQUISITION =
       Pattern.compile("SELECT pg_catalog\\.pg_(try_)?advisory_xact_lock(_shared)?\\([$12, ]+\\)");
 
+  /**
+   * A lock whose key is in canonical form.
+   *
+   * @param key the SQL arguments: one bigint, or two integers separated by a comma
+   */
+  public record Lock(String key, boolean isShared) {
+    /** Returns a call of {@code function}, or of its variant for shared locks. */
+    public String formatCall(String function) {
+      return function + (isShared ? "_shared(" : "(") + key + ")";
+    }
+  }
+
+  /** The {@link Lock#key} of a row of pg_locks. */
+  public static final String LOCK_KEY_SQL =
+      """
+      CASE objsubid WHEN 1 THEN ((classid::int8 << 32) | objid::int8)::text
+                    ELSE classid::int4 || ',' || objid::int4 END""";
+
   private AdvisoryLockCalls() {}
+
+  /** Returns null unless the arguments of {@code acquisition} are plain decimal numbers. */
+  public static @Nullable Lock parseAcquisition(ShardCall acquisition) {
+    byte[][] values = acquisition.parameters().values();
+    var key = new StringJoiner(",");
+    try {
+      for (byte[] value : values) {
+        String text = value == null ? "" : new String(value, StandardCharsets.US_ASCII);
+        key.add(Long.toString(values.length == 1 ? Long.parseLong(text) : Integer.parseInt(text)));
+      }
+    } catch (NumberFormatException e) {
+      return null;
+    }
+    return new Lock(key.toString(), acquisition.statement().sql().contains("_shared"));
+  }
 
   /** {@code key} is one bigint or two integers, in text format. */
   public static ShardCall createAcquisition(List<String> key, boolean isShared, boolean waits) {

@@ -32,11 +32,9 @@ final class AdvisoryLocks {
 
   private static final String CHECK_TRANSACTION_LOCKS =
       """
-      SELECT kiloshard.check_advisory_key($1, jsonb_agg(CASE objsubid
-               WHEN 1 THEN ((classid::int8 << 32) | objid::int8)::text
-               ELSE classid::int4 || ',' || objid::int4 END))
+      SELECT kiloshard.check_advisory_key($1, jsonb_agg(%s))
         FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
-      """;
+      """.formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
 
   /** A lock's identity: one bigint or two integers, in text format. */
   record LockKey(List<String> values, boolean isShared) {

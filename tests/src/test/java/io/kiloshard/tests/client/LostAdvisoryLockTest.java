@@ -1,5 +1,10 @@
 package io.kiloshard.tests.client;
 
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.core.error.SqlState;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +16,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostAdvisoryLockTest {
   private static final int LOCK_KEY = 918_273;
@@ -38,7 +42,66 @@ class LostAdvisoryLockTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-advisory-lock-two-holders.md")
+  void locksOnTheSharedBackendConflictAsThoseOfSeparateSessions() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    try (Connection first = cluster.openConnection(0);
+        Connection second = cluster.openConnection(1);
+        Connection third = cluster.openConnection(0)) {
+      for (String key : List.of("-9223372036854775808", "-2147483648, -1", "'+918274'")) {
+        String canonical = key.replaceAll("['+]", "");
+        Sql.executeSql(first, "SELECT pg_advisory_lock(" + key + ")");
+        for (String mode : List.of("lock", "lock_shared", "xact_lock")) {
+          assertThat(Sql.queryString(second, "SELECT pg_try_advisory_%s(%s)".formatted(mode, canonical)))
+              .isEqualTo("f");
+        }
+        Sql.executeSql(first, "SELECT pg_advisory_unlock_all()");
+      }
+
+      Sql.executeSql(first, "SELECT pg_advisory_lock_shared(918274)");
+      Sql.executeSql(second, "SELECT pg_advisory_lock_shared(918274)");
+      Sql.executeSql(first, "SELECT pg_advisory_unlock_all()");
+      var exclusive = startLock(first, "918274");
+      Polling.waitUntil("the exclusive request waits", cluster::hasLockWaiter);
+      assertThat(Sql.queryString(third, "SELECT pg_try_advisory_lock_shared(918274)")).isEqualTo("f");
+      Sql.executeSql(second, "SELECT pg_advisory_unlock_all()");
+      assertThat(exclusive.get()).isEmpty();
+    }
+  }
+
+  @Test
+  void detectsDeadlockOfLocksOnTheSharedBackend() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    try (Connection first = cluster.openConnection(0);
+        Connection second = cluster.openConnection(1)) {
+      Sql.executeSql(first, "SELECT pg_advisory_lock(-918275)");
+      Sql.executeSql(second, "SELECT pg_advisory_lock(-918275, -1)");
+      var firstWait = startLock(first, "-918275, -1");
+      var secondWait = startLock(second, "-918275");
+
+      assertThat(List.of(firstWait.get(), secondWait.get()))
+          .containsExactlyInAnyOrder("", SqlState.DEADLOCK_DETECTED);
+    }
+  }
+
+  /** Takes a lock and then releases all. The result is the SQLSTATE of a failure, or empty. */
+  private static Future<String> startLock(Connection connection, String key) {
+    var task =
+        new FutureTask<>(
+            () -> {
+              try {
+                Sql.executeSql(connection, "SELECT pg_advisory_lock(" + key + ")");
+                return "";
+              } catch (SQLException e) {
+                return e.getSQLState();
+              } finally {
+                Sql.executeSql(connection, "SELECT pg_advisory_unlock_all()");
+              }
+            });
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
+  @Test
   void moreLocksThanBackendsCanBeHeld() throws SQLException {
     var holders = new ArrayList<Connection>();
     try {
