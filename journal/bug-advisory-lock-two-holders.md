@@ -29,3 +29,13 @@ sent the last successful check, and a new runtime grants no lock for 3.5 s. A st
 - **Tests.** The two on advisory locks in `NodeIdentityTest`, and `SessionLockTest.replicatedShardGrantsNoLockUntilTheLeasesOfTheHoldersHaveEnded`. The test of the frozen host passes without the fix
   if a busy host slows the failover, so the other two check one half each.
 - **Cost.** Advisory locks of both levels wait for 3.5 s instead of 1 s after a failover, switchover or restart of a replicated home shard.
+
+## The limit of 46 locks
+
+Each lock had a backend. `SharedSessionLocks` now takes every lock that needs no wait on one backend, and refuses it to a second session itself, since PostgreSQL would grant it again. Such a request
+uses a backend of its own as before. The deadlock detector finds the holders on the shared backend by the waiter's key. Proxies send the same calls.
+
+Moving a lock to the shared backend after a wait was rejected, because the next waiter would get it in between. Prepared transactions would outlive a restart.
+
+- **Test.** `LostAdvisoryLockTest`.
+- **Limit.** 1,600 locks by default. Waiting requests, and locks that were granted after a wait, still share 46 backends.

@@ -10,3 +10,5 @@ A model tester read these in the code. The second was found while restoring a lo
 | `--attach` accepts unlimited WAL retention | Real. The command sets 8 GB, or refuses if the operator has chosen -1 or has slots that a limit could invalidate | `LifecycleTest.attachesServerUnderAnyNameOnceItsRolesAndWalRetentionAreSuitable` |
 | `--attach` accepts a role with a configured user's name | Real. The agent's CREATE ROLE would fail at every activation. It is refused, as are the four unsafe parameters of the configuration file | The same |
 | COPY waits up to 10 s when its ID server fails | The [recorded cost](bug-identity-values-decrease.md) of increasing IDs; nothing is lost. Letting the other server jump ahead would use up its reserve for an outage of ZooKeeper | `IdServerRestartTest` |
+| A move's target returns with a disk from the middle of the copy, after the source has released | Read, and fixed without a reproduction. The batches make no mark, so the disk served its other buckets and could never activate the moved ones. The target now makes a mark before it confirms them, which adds two flushes to the write hold | `ImportConfirmationTest` |
+| The agent ignores the warning of a cancelled wait for the standbys | Wrong: `ResponseDecoder` ends the epoch on it | |

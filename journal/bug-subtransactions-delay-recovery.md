@@ -1,10 +1,11 @@
-# A crash during a transaction with over 64 subtransactions stopped writes for 11 to 18 s
+# A crash during a transaction with over 64 subtransactions stops writes for 11 to 18 s
 
-Known bug K30; [failover.md](failover.md) has the cause. Both nodes waited 5 to 7 s for their watchdogs before they recovered offline.
+Open. Known bug K30; [failover.md](failover.md) has the cause. Both nodes wait 5 to 7 s for their watchdogs before they recover offline. Nothing is lost.
 
-**Fix.** A node without an upstream can get no more WAL. Its watchdog now acts once it has seen the startup process and the postmaster asleep five times, at intervals of 200 ms. A standby keeps its 5 s,
-because a needless offline recovery costs it a rebuild. It can now often stream the primary's shutdown checkpoint before that.
+**Attempt.** A node without an upstream can get no more WAL, so its watchdog acted after seeing the startup process asleep for 1 s. The primary was then back after 3 s, but writes resumed after 11.0 s
+on a busy host. The guess that the standby would stream the primary's shutdown checkpoint was wrong: it stalled until its own watchdog acted, probably because a restarted node has no replication slot for it.
+The change was reverted. A shorter wait on the standby would rebuild it whenever its primary is slow to answer.
 
-**Limit.** PostgreSQL accepts no connection in that state, so the offline recovery and a second start remain.
+**Left to try.** Create the standbys' slots in the offline recovery. The election must then handle a standby that has another node's fork.
 
-**Test.** `RepeatedFailoverTest.recoversFromCrashesDuringTransactionWithManySubtransactions`.
+**Test.** `RepeatedFailoverTest.resumesWithinFiveSecondsOfACrashDuringManySubtransactions` is expected to fail.

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.ownership.Ownership.Release;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -80,7 +81,7 @@ public final class ShardMoves {
             request ->
                 shards
                     .apply(request.attempt().targetShardId())
-                    .checkImport(request.attempt(), request.batchCount()))
+                    .confirmImport(request.attempt(), request.batchCount()))
         .registerMethod(
             MovePeers.WARM_TARGET,
             MovePeers.WarmTarget.class,
@@ -220,7 +221,14 @@ public final class ShardMoves {
     return true;
   }
 
-  private boolean checkImport(MoveAttempt attempt, long expectedBatchCount) throws SQLException {
+  /** The source releases on this reply, so a disk that lacks a batch must then count as stale. */
+  private boolean confirmImport(MoveAttempt attempt, long expectedBatchCount) throws SQLException {
+    checkImport(attempt, expectedBatchCount);
+    CommitMarker.commitMark(runtime);
+    return true;
+  }
+
+  private void checkImport(MoveAttempt attempt, long expectedBatchCount) throws SQLException {
     List<Long> batchCounts =
         runtime.withConnection(
             connection ->
@@ -236,7 +244,6 @@ public final class ShardMoves {
               .formatted(
                   runtime.getInfo().name(), batchCounts, expectedBatchCount, attempt.buckets()));
     }
-    return true;
   }
 
   private synchronized boolean activateBuckets(Release release) throws SQLException {

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,12 +21,8 @@ public final class RecoveryWatchdog {
   public static final String REQUEST_FILE_NAME = "offline-recovery.signal";
 
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryWatchdog.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-  private static final int MAX_IDLE_POLL_COUNT = 25;
-
-  /** A server without an upstream gets no more WAL, so it need only be seen not to be working. */
-  private static final int MAX_SLEEPING_POLL_COUNT = 5;
-
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_IDLE_POLL_COUNT = 5;
   private static final Pattern REPLAY_TITLE = Pattern.compile(": startup .*([0-9A-F]{16})");
 
   private final Process server;
@@ -52,7 +47,6 @@ public final class RecoveryWatchdog {
 
   private void pollUntilStarted() throws IOException, InterruptedException {
     int idlePollCount = 0;
-    int sleepingPollCount = 0;
     while (!server.waitFor(POLL_INTERVAL) && Files.exists(directory.resolve("standby.signal"))) {
       idlePollCount = detectProgress() ? 0 : idlePollCount + 1;
       if (lastSegment.isEmpty()) {
@@ -63,15 +57,8 @@ public final class RecoveryWatchdog {
           .noneMatch("starting"::equals)) {
         return;
       }
-      sleepingPollCount = idlePollCount == 0 ? 0 : sleepingPollCount + (isSleeping() ? 1 : 0);
-      boolean hasEnded =
-          sleepingPollCount >= MAX_SLEEPING_POLL_COUNT
-              && !ReplicaDirectory.hasParameter(directory, "primary_conninfo");
-      if (hasEnded || idlePollCount >= MAX_IDLE_POLL_COUNT) {
-        LOG.warn(
-            "Recovery in {} {} before accepting connections",
-            directory,
-            hasEnded ? "reached the end of the WAL" : "stalled");
+      if (idlePollCount >= MAX_IDLE_POLL_COUNT) {
+        LOG.warn("Recovery in {} stalled before accepting connections", directory);
         DurableFiles.writeAtomically(directory.resolve(REQUEST_FILE_NAME), "");
         Signals.sendSignal("INT", List.of(server.pid()));
         return;
@@ -82,7 +69,7 @@ public final class RecoveryWatchdog {
   private boolean detectProgress() {
     boolean progressed = false;
     for (ProcessHandle child : server.children().toList()) {
-      String title = readProcessFile(child, "cmdline");
+      String title = readTitle(child);
       Matcher replay = REPLAY_TITLE.matcher(title);
       if (replay.find() && replay.group(1).compareTo(lastSegment) > 0) {
         lastSegment = replay.group(1);
@@ -97,19 +84,9 @@ public final class RecoveryWatchdog {
     return progressed;
   }
 
-  /** Tests that neither the postmaster nor the replay runs, or waits for a CPU or the disk. */
-  private boolean isSleeping() {
-    return Stream.concat(
-            Stream.of(server.toHandle()),
-            server
-                .children()
-                .filter(child -> readProcessFile(child, "cmdline").contains(": startup")))
-        .allMatch(process -> readProcessFile(process, "status").contains("State:\tS"));
-  }
-
-  private static String readProcessFile(ProcessHandle process, String name) {
+  private static String readTitle(ProcessHandle process) {
     try {
-      return Files.readString(Path.of("/proc", Long.toString(process.pid()), name));
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
     } catch (IOException e) {
       // The process has exited.
       return "";

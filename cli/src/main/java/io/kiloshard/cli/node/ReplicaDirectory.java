@@ -149,7 +149,7 @@ final class ReplicaDirectory {
     if (Files.notExists(historyFile)) {
       recoverOffline();
     }
-    if (Files.exists(historyFile) && !hasParameter(directory, Replication.FORK_LSN_PARAMETER)) {
+    if (Files.exists(historyFile) && !hasForkLsn()) {
       String forkLsn = Files.readAllLines(historyFile).getLast().split("\t", -1)[1];
       setParameters(
           directory, Map.of(Replication.FORK_LSN_PARAMETER, forkLsn, "primary_conninfo", ""));
@@ -168,10 +168,9 @@ final class ReplicaDirectory {
     return "%08X.history".formatted(timeline + 1);
   }
 
-  /** Tests whether ALTER SYSTEM or this class has given {@code name} a value that is not empty. */
-  static boolean hasParameter(Path directory, String name) throws IOException {
+  private boolean hasForkLsn() throws IOException {
     return Files.readAllLines(directory.resolve("postgresql.auto.conf")).stream()
-        .anyMatch(line -> line.startsWith(name) && !line.endsWith("''"));
+        .anyMatch(line -> line.startsWith(Replication.FORK_LSN_PARAMETER) && !line.endsWith("''"));
   }
 
   private void recoverOffline() throws IOException {

@@ -41,6 +41,7 @@ class FailureDetectionTest {
 
     primary.running = false;
     simulation.runForMillis(2000);
+    assertThat(simulation.stored.value().primary()).isEqualTo(primary.name);
     primary.restartServer();
     simulation.runForMillis(3000);
 

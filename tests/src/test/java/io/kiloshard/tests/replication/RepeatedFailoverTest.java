@@ -1,5 +1,8 @@
 package io.kiloshard.tests.replication;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,7 +54,6 @@ class RepeatedFailoverTest extends FailoverFixture {
     }
     crashDuringSubtransactions(List.of(SECOND, FIRST));
     load.verifyProgress("crashed primary and standby");
-    assertThat(cluster.readLog("_supervisor")).contains("reached the end of the WAL");
     try (var connection = cluster.openShardConnection(getShardStatus().get("primary").asText())) {
       Sql.executeSql(connection, "COMMIT PREPARED 'items'");
       assertThat(Sql.queryLong(connection, "SELECT count(*) FROM kiloshard.prepared_items"))
@@ -63,6 +65,25 @@ class RepeatedFailoverTest extends FailoverFixture {
     }
     cluster.runCommand("shard", "switchover", FIRST);
     load.verifyProgress("switchover");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-subtransactions-delay-recovery.md",
+      withExceptions = TimeoutException.class)
+  void resumesWithinFiveSecondsOfACrashDuringManySubtransactions() throws Exception {
+    startCluster(1);
+    try (var connection = cluster.openConnection()) {
+      Sql.executeSql(connection, "CREATE TABLE items (id int PRIMARY KEY) WITH (shard_key = 'id')");
+    }
+    crashDuringSubtransactions(List.of(FIRST, SECOND));
+    long startNanos = System.nanoTime();
+
+    load.verifyProgress("crashed primary and standby");
+
+    if (System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(5)) {
+      throw new TimeoutException("writes resumed more than 5 s after the crash");
+    }
   }
 
   @Test
