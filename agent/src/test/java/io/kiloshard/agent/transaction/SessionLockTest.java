@@ -31,11 +31,11 @@ class SessionLockTest extends AgentFixture {
     var parts = agent.getRuntime().getService(TransactionTable.class).getParts();
     agent
         .getRuntime()
-        .getEventLoop()
-        .execute(
-            () ->
-                requireNonNull(parts.findPart(holder.id()))
-                    .revoke(Transaction.createUnknownError()));
+        .callOnLoop(
+            () -> {
+              requireNonNull(parts.findPart(holder.id())).revoke(Transaction.createUnknownError());
+              return true;
+            });
 
     var acquisition = sendAcquisition(rival, 1);
     assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0)))
