@@ -1,7 +1,5 @@
 package io.kiloshard.agent.recovery;
 
-import io.kiloshard.core.shard.AdvisoryLockCalls;
-import java.util.stream.Stream;
 import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -10,6 +8,7 @@ import io.kiloshard.agent.runtime.TransactionControl.BackendUse;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.TransactionId;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Ends deadlocks that span shards or include a wait for a pooled backend. Each shard samples its
@@ -100,7 +100,8 @@ final class DeadlockDetector {
       if (!slowPids.isEmpty() && uses.size() > 1) {
         waits.addAll(
             shard.withConnection(
-                connection -> queryLockWaits(connection, shard.getShardId(), slowPids, usesByPid, uses)));
+                connection ->
+                    queryLockWaits(connection, shard.getShardId(), slowPids, usesByPid, uses)));
       }
       waits.addAll(listQueuedWaits(uses, waits));
     } finally {
@@ -202,7 +203,11 @@ final class DeadlockDetector {
 
   /** Omits blockers that end by themselves: shared commits and prepared transactions. */
   private static List<Wait> queryLockWaits(
-      Connection connection, int shardId, List<Integer> pids, Map<Integer, BackendUse> usesByPid, List<BackendUse> uses)
+      Connection connection,
+      int shardId,
+      List<Integer> pids,
+      Map<Integer, BackendUse> usesByPid,
+      List<BackendUse> uses)
       throws SQLException {
     List<Wait> waits = new ArrayList<>();
     try (var query = connection.prepareStatement(QUERY_LOCK_WAITS)) {

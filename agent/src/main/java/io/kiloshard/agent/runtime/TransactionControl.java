@@ -20,7 +20,8 @@ public interface TransactionControl {
    * @param statementMillis how long the current statement has been running, or 0 when idle
    * @param queueHeadId the transaction whose wait for a row this one shares, without a backend
    * @param blockerIds the transactions whose reservations it waits for
-   * @param advisoryKey the key of the session-level advisory lock that a shared backend holds for it
+   * @param advisoryKey the key of the session-level advisory lock that a shared backend holds for
+   *     it
    */
   record BackendUse(
       int pid,

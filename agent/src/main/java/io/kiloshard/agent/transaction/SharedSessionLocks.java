@@ -47,12 +47,14 @@ final class SharedSessionLocks {
   }
 
   /**
-   * Tries to run the acquisition {@code statement}, and completes it on success. If the statement is
-   * unfinished afterwards, it needs a backend of its own.
+   * Tries to run the acquisition {@code statement}, and completes it on success. If the statement
+   * is unfinished afterwards, it needs a backend of its own.
    */
   CompletableFuture<Void> tryAcquireLock(TransactionId holderId, PendingStatement statement) {
     Lock lock = AdvisoryLockCalls.parseAcquisition(statement.request.call());
-    if (lock == null || locksByHolder.containsKey(holderId) || (backend == null && shard.pool().isExhausted(Purpose.SESSION_LOCK))) {
+    if (lock == null
+        || locksByHolder.containsKey(holderId)
+        || (backend == null && shard.pool().isExhausted(Purpose.SESSION_LOCK))) {
       return CompletableFuture.allOf();
     }
     return enqueueOperation(
@@ -60,7 +62,9 @@ final class SharedSessionLocks {
             leaseBackend()
                 .thenCompose(
                     isLeased ->
-                        isLeased ? acquireLock(holderId, lock, statement) : CompletableFuture.allOf()));
+                        isLeased
+                            ? acquireLock(holderId, lock, statement)
+                            : CompletableFuture.allOf()));
   }
 
   /** Runs {@code check} on the backend, which shows that the locks still exist. */
@@ -68,7 +72,9 @@ final class SharedSessionLocks {
     check.running = true;
     Command command = check.createCommand();
     return enqueueOperation(
-        () -> runCommand(command).thenRun(() -> check.completeWithReply(check.createReply(command, 0))));
+        () ->
+            runCommand(command)
+                .thenRun(() -> check.completeWithReply(check.createReply(command, 0))));
   }
 
   /** Does nothing unless {@code holderId} has a lock here. */

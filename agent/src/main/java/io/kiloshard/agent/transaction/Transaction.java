@@ -145,7 +145,8 @@ public final class Transaction extends TransactionPart {
   void executeStatement(PendingStatement statement, Participation participation) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
-    if (statement.profile.checksSessionLock && (backend.getPid() != 0 || sharedLocks.findLock(id) != null)) {
+    if (statement.profile.checksSessionLock
+        && (backend.getPid() != 0 || sharedLocks.findLock(id) != null)) {
       enqueueOpenRequest(statement, () -> checkSessionLock(statement));
       return;
     }

@@ -251,6 +251,14 @@ public final class TransactionTable implements TransactionControl {
   private Transaction createTransaction(TransactionId id, Object origin) {
     return parts.addPart(
         new Transaction(
-            shard, parts, finisher, asynchronousCommits, escrow, tableDrains, sharedLocks, id, origin));
+            shard,
+            parts,
+            finisher,
+            asynchronousCommits,
+            escrow,
+            tableDrains,
+            sharedLocks,
+            id,
+            origin));
   }
 }

@@ -1,12 +1,12 @@
 package io.kiloshard.core.shard;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
-import java.util.StringJoiner;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that take and check a session-level advisory lock, in a transaction of its own. An

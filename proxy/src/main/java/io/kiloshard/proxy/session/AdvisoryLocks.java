@@ -34,7 +34,8 @@ final class AdvisoryLocks {
       """
       SELECT kiloshard.check_advisory_key($1, jsonb_agg(%s))
         FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
-      """.formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
+      """
+          .formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
 
   /** A lock's identity: one bigint or two integers, in text format. */
   record LockKey(List<String> values, boolean isShared) {

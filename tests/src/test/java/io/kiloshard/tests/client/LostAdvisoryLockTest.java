@@ -1,20 +1,20 @@
 package io.kiloshard.tests.client;
 
-import io.kiloshard.core.testing.Polling;
-import io.kiloshard.core.error.SqlState;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class LostAdvisoryLockTest {
@@ -51,7 +51,9 @@ class LostAdvisoryLockTest {
         String canonical = key.replaceAll("['+]", "");
         Sql.executeSql(first, "SELECT pg_advisory_lock(" + key + ")");
         for (String mode : List.of("lock", "lock_shared", "xact_lock")) {
-          assertThat(Sql.queryString(second, "SELECT pg_try_advisory_%s(%s)".formatted(mode, canonical)))
+          assertThat(
+                  Sql.queryString(
+                      second, "SELECT pg_try_advisory_%s(%s)".formatted(mode, canonical)))
               .isEqualTo("f");
         }
         Sql.executeSql(first, "SELECT pg_advisory_unlock_all()");
@@ -62,7 +64,8 @@ class LostAdvisoryLockTest {
       Sql.executeSql(first, "SELECT pg_advisory_unlock_all()");
       var exclusive = startLock(first, "918274");
       Polling.waitUntil("the exclusive request waits", cluster::hasLockWaiter);
-      assertThat(Sql.queryString(third, "SELECT pg_try_advisory_lock_shared(918274)")).isEqualTo("f");
+      assertThat(Sql.queryString(third, "SELECT pg_try_advisory_lock_shared(918274)"))
+          .isEqualTo("f");
       Sql.executeSql(second, "SELECT pg_advisory_unlock_all()");
       assertThat(exclusive.get()).isEmpty();
     }

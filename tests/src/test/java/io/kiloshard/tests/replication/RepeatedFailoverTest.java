@@ -1,8 +1,5 @@
 package io.kiloshard.tests.replication;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.tests.harness.Sql;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kills primaries during other work. */
 class RepeatedFailoverTest extends FailoverFixture {
