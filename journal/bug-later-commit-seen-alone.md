@@ -44,8 +44,11 @@ Any other query of all buckets of a table with steady writes now reads a cut, su
 - **One instant for all shards**, the first design. It counts every commit that overlaps the read, and a merchant with thousands of orders a second always has one. It was not built.
 - **`holdsAllCommits` for every cut.** A held cut then waits for the commits in progress, including those that another cut holds, so two cuts could wait for each other. `ordersAllCommits` waits for none.
 - **A test with readers beside a fast writer** passed without the fix for 15 of 16 queries. The tests instead stop the query on one shard, at a lock that the writes do not need.
+- **Holding commits for as long as the statement needs.** A model tester found that a slow UPDATE beside steady INSERTs then never ended, and that the INSERTs got `53300`. A hold for the order alone now ends after 250 ms,
+  and a slower statement of several steps runs again without the check: `InterleavingTest.writeAfterASlowReadEndsBesideSteadyInserts`.
 
 ## Limits
 
+- A write cannot import a snapshot, so a statement that reads for over 250 ms and then writes could be exact only by holding all commits on its tables for that long.
 - Two commits that overlap in time have no order, so two readers can each see a different one alone. REPEATABLE READ has the same limit.
 - After a repeated statement has given up its cut to wait for a row, its later steps are not checked for order. Each further attempt could wait again, and end with `40001`.

@@ -20,6 +20,9 @@ public final class Cut {
   /** Completes when the cut stops holding commits. */
   final CompletableFuture<Void> holdEnd = new CompletableFuture<>();
 
+  /** Completes with {@link #holdEnd}, or earlier if only {@code ordersAllCommits} holds them. */
+  final CompletableFuture<Void> newCommitHoldEnd = new CompletableFuture<>();
+
   /** The prepared parts whose decision shard did not answer. Their rows cannot be read. */
   final List<WriteSet> unresolvedWrites = new ArrayList<>();
 
@@ -71,6 +74,6 @@ public final class Cut {
   }
 
   boolean holdsNewCommits() {
-    return request.holdsAllCommits() || request.ordersAllCommits();
+    return request.holdsAllCommits() || (request.ordersAllCommits() && !newCommitHoldEnd.isDone());
   }
 }

@@ -54,6 +54,7 @@ final class Cuts {
     cut.holdEnd.thenRun(
         () -> {
           holdingCuts.remove(cut);
+          cut.newCommitHoldEnd.complete(null);
           releaseCommits();
         });
   }
@@ -62,6 +63,13 @@ final class Cuts {
   void setTimestamp(Cut cut, long timestamp) {
     cut.minTimestamp = timestamp;
     releaseCommits();
+  }
+
+  /** From now on, the cut holds only the transactions that its reader could see in part. */
+  void endOrderHold(Cut cut) {
+    if (!cut.request.holdsAllCommits() && cut.newCommitHoldEnd.complete(null)) {
+      releaseCommits();
+    }
   }
 
   void releaseCut(Cut cut) {
@@ -98,7 +106,7 @@ final class Cuts {
             holdingCuts.stream()
                 .filter(Cut::holdsNewCommits)
                 .filter(cut -> cut.request.tables().intersects(tables))
-                .map(cut -> cut.holdEnd)
+                .map(cut -> cut.newCommitHoldEnd)
                 .toArray(CompletableFuture<?>[]::new));
   }
 

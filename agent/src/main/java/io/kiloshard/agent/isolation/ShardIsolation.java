@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardIsolation {
   private static final int MAX_RECENT_DECISION_COUNT = 1024;
+
+  /** A statement has its snapshot sooner, unless it waits for a table's lock or for a backend. */
+  private static final long MAX_ORDER_HOLD_MILLIS = 250;
+
   private static final CompletableFuture<Void> PASSED = CompletableFuture.allOf();
   private static final ShardReply CUT_LOST =
       new ShardReply.NotExecuted(ShardReply.Reason.SNAPSHOT_LOST);
@@ -306,6 +310,8 @@ public final class ShardIsolation {
           cut.isTaken = true;
           if (cut.request.exportsSnapshot()) {
             cut.endHold();
+          } else {
+            host.scheduleTask(() -> cuts.endOrderHold(cut), MAX_ORDER_HOLD_MILLIS);
           }
           return Completed.ofCommand("", 0);
         });

@@ -109,6 +109,7 @@ public final class AgentPageReader {
           && (attemptNumber >= MAX_UNORDERED_ATTEMPT_COUNT
               || dispatcher.getValidator().findEarlierOrderCheck() != null)) {
         // Queries of all shards would meet the same commits, so only a cut can help.
+        dispatcher.getValidator().hasOrderConflict = true;
         throw new ReadConflictException();
       }
       if (attemptNumber < (isShared ? MAX_SHARED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)) {
@@ -225,6 +226,6 @@ public final class AgentPageReader {
             ? earlier.precedesStart(page.commitAgeNanos())
             : !spansShards
                 || ReadScope.precedesStart(page.commitAgeNanos(), System.nanoTime() - startNanos);
-    return isOrdered || !validator.canRepeatAttempt();
+    return isOrdered || !validator.checksOrder || !validator.canRepeatAttempt();
   }
 }

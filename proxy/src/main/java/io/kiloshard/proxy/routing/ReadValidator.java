@@ -163,6 +163,12 @@ final class ReadValidator {
 
   private long partitionHash;
 
+  /** Cleared for an attempt whose cut would hold commits for too long. */
+  boolean checksOrder = true;
+
+  /** Whether a reply may have shown commits out of order. */
+  boolean hasOrderConflict;
+
   ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
     this.session = session;
     this.plan = plan;
@@ -373,6 +379,7 @@ final class ReadValidator {
     boolean isExempt =
         round.scope == null
             || hasAbandonedCut
+            || !checksOrder
             || !canRepeatAttempt()
             || round.ownValidator == null
                 && roundCount == 1
@@ -380,7 +387,13 @@ final class ReadValidator {
                 && !round.isRedirected;
     return isExempt || check == null
         ? completedFuture(true)
-        : check.checkReply(read, commitAgeNanos);
+        : check
+            .checkReply(read, commitAgeNanos)
+            .thenApply(
+                isOrdered -> {
+                  hasOrderConflict |= !isOrdered;
+                  return isOrdered;
+                });
   }
 
   /** Whether a rejection would lead to another attempt, and not to an error. */
@@ -622,7 +635,7 @@ final class ReadValidator {
 
   private void startCut(Round round, ShardStatement statement) {
     Transaction transaction = round.transaction;
-    if (plan == null && (transaction == null || !transaction.hasWritten())) {
+    if (plan == null && checksOrder && (transaction == null || !transaction.hasWritten())) {
       plan = CutHints.of(client).findPlan(statement);
     }
     ReadPlan current = plan;

@@ -19,10 +19,15 @@ final class StatementRetry<T> {
   /** A statement this short first tries the current state again, which is cheaper than a cut. */
   private static final long SHORT_STATEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** The order of commits alone justifies no longer hold across a statement's steps. */
+  private static final long MAX_ORDER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final SessionGateway session;
   private final Supplier<CompletableFuture<T>> attempt;
   private final TableSet ownTables;
   private int attemptCount;
+  private boolean checksOrder = true;
+  private boolean mayNeedCutOnlyForOrder;
   private @Nullable ReadValidator previousReads;
 
   private StatementRetry(SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
@@ -45,6 +50,7 @@ final class StatementRetry<T> {
     }
     previousReads = statement.reads;
     statement.reads.enableRepetition();
+    statement.reads.checksOrder = checksOrder;
     return Futures.callSafely(attempt)
         .handle(
             (result, failure) -> {
@@ -69,15 +75,34 @@ final class StatementRetry<T> {
       // A plain copy keeps an enclosing statement from repeating all the attempts.
       throw error instanceof ReadConflictException ? new SqlException(error.getFields()) : error;
     }
+    mayNeedCutOnlyForOrder |= reads.hasOrderConflict;
     boolean staysOptimistic =
         attemptCount == 1 && !reads.hasPlan() && reads.getElapsedNanos() < SHORT_STATEMENT_NANOS;
-    ReadPlan plan = staysOptimistic ? null : reads.describeReads(ownTables);
+    ReadPlan plan = staysOptimistic ? null : choosePlan(reads);
     return undoAttempt(statement, error)
         .thenCompose(
             _ ->
                 statement.cancellation != null
                     ? CompletableFuture.failedFuture(statement.cancellation)
                     : runAttempt(plan));
+  }
+
+  /**
+   * Returns null if the statement should read the current state, and only see transactions whole.
+   */
+  private @Nullable ReadPlan choosePlan(ReadValidator reads) {
+    ReadPlan plan = reads.describeReads(ownTables);
+    // The plan of a first attempt comes from an earlier execution's conflict.
+    mayNeedCutOnlyForOrder |= attemptCount == 1 && reads.hasPlan();
+    boolean holdsAcrossSteps = plan.hasSeveralRounds() && (plan.writes() || !ownTables.isEmpty());
+    if (checksOrder
+        && mayNeedCutOnlyForOrder
+        && holdsAcrossSteps
+        && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS) {
+      checksOrder = false;
+      return null;
+    }
+    return plan;
   }
 
   /** Precedes every repetition. Fails with a plain copy of {@code error} if an effect remains. */

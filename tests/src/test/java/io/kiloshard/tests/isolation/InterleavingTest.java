@@ -128,6 +128,27 @@ class InterleavingTest {
     }
   }
 
+  /** The first step lasts longer than a cut can hold commits. */
+  @Test
+  void writeAfterASlowReadEndsBesideSteadyInserts() throws Exception {
+    var lastKey = new AtomicInteger(100_000);
+    executeSql(holder, "SET statement_timeout = '60s'");
+    bank.runBeside(
+        connection -> {
+          executeSql(
+              connection, "INSERT INTO accounts VALUES (" + lastKey.incrementAndGet() + ", 0)");
+          Thread.sleep(10);
+        },
+        1,
+        _ ->
+            assertThat(
+                    executeUpdate(
+                        holder,
+                        "UPDATE accounts SET visits = (SELECT count(pg_sleep(5.5)) FROM savings WHERE id = %d) WHERE id < 100000"
+                            .formatted(firstKey)))
+                .isPositive());
+  }
+
   /** The last two conditions run on all shards. The counts are those of one PostgreSQL. */
   @ParameterizedTest
   @CsvSource(
