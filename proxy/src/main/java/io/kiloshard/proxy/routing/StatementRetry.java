@@ -19,7 +19,7 @@ final class StatementRetry<T> {
   /** A statement this short first tries the current state again, which is cheaper than a cut. */
   private static final long SHORT_STATEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The order of commits alone justifies no longer hold across a statement's steps. */
+  /** The order of commits alone justifies no longer hold. */
   private static final long MAX_ORDER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final SessionGateway session;
@@ -94,10 +94,13 @@ final class StatementRetry<T> {
     ReadPlan plan = reads.describeReads(ownTables);
     // The plan of a first attempt comes from an earlier execution's conflict.
     mayNeedCutOnlyForOrder |= attemptCount == 1 && reads.hasPlan();
-    boolean holdsAcrossSteps = plan.hasSeveralRounds() && (plan.writes() || !ownTables.isEmpty());
+    // A single step holds commits only until it has its snapshot, unless such a cut has just
+    // expired.
+    boolean needsLongHold =
+        (plan.hasSeveralRounds() || reads.hasPlan()) && (plan.writes() || !ownTables.isEmpty());
     if (checksOrder
         && mayNeedCutOnlyForOrder
-        && holdsAcrossSteps
+        && needsLongHold
         && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS) {
       checksOrder = false;
       return null;
