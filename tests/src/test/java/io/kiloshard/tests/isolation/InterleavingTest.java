@@ -131,8 +131,20 @@ class InterleavingTest {
   /** The first step lasts longer than a cut can hold commits. */
   @Test
   void writeAfterASlowReadEndsBesideSteadyInserts() throws Exception {
+    updateAfterASlowRead("savings", 60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-read-before-write-never-ends.md",
+      withExceptions = SQLException.class)
+  void writeAfterASlowReadOfItsOwnTableEndsBesideSteadyInserts() throws Exception {
+    updateAfterASlowRead("accounts", 14);
+  }
+
+  private void updateAfterASlowRead(String readTable, int timeoutSeconds) throws Exception {
     var lastKey = new AtomicInteger(100_000);
-    executeSql(holder, "SET statement_timeout = '60s'");
+    executeSql(holder, "SET statement_timeout = '" + timeoutSeconds + "s'");
     bank.runBeside(
         connection -> {
           executeSql(
@@ -144,8 +156,8 @@ class InterleavingTest {
             assertThat(
                     executeUpdate(
                         holder,
-                        "UPDATE accounts SET visits = (SELECT count(pg_sleep(5.5)) FROM savings WHERE id = %d) WHERE id < 100000"
-                            .formatted(firstKey)))
+                        "UPDATE accounts SET visits = (SELECT count(pg_sleep(5.5)) FROM %s WHERE id = %d) WHERE id < 100000"
+                            .formatted(readTable, firstKey)))
                 .isPositive());
   }
 
