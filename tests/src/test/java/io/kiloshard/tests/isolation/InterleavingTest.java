@@ -128,6 +128,39 @@ class InterleavingTest {
     }
   }
 
+  /** The first step lasts longer than a cut can hold commits. */
+  @Test
+  void writeAfterASlowReadEndsBesideSteadyInserts() throws Exception {
+    updateAfterASlowRead("savings", 60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-read-before-write-never-ends.md",
+      withExceptions = SQLException.class)
+  void writeAfterASlowReadOfItsOwnTableEndsBesideSteadyInserts() throws Exception {
+    updateAfterASlowRead("accounts", 14);
+  }
+
+  private void updateAfterASlowRead(String readTable, int timeoutSeconds) throws Exception {
+    var lastKey = new AtomicInteger(100_000);
+    executeSql(holder, "SET statement_timeout = '" + timeoutSeconds + "s'");
+    bank.runBeside(
+        connection -> {
+          executeSql(
+              connection, "INSERT INTO accounts VALUES (" + lastKey.incrementAndGet() + ", 0)");
+          Thread.sleep(10);
+        },
+        1,
+        _ ->
+            assertThat(
+                    executeUpdate(
+                        holder,
+                        "UPDATE accounts SET visits = (SELECT count(pg_sleep(5.5)) FROM %s WHERE id = %d) WHERE id < 100000"
+                            .formatted(readTable, firstKey)))
+                .isPositive());
+  }
+
   /** The last two conditions run on all shards. The counts are those of one PostgreSQL. */
   @ParameterizedTest
   @CsvSource(
