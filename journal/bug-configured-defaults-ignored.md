@@ -12,5 +12,6 @@ everywhere.
 
 **Test.** `ServerDefaultsTest.configuredSearchPathApplies` and `customDefaultDoesNotDependOnTheConfigurationFileOfAServer`.
 
-**Attempts and costs.** `restart` does not refuse a change of a custom entry: before its library is loaded, `auto_explain.log_min_duration` cannot be told from
+**Attempts and costs.** The first version used ALTER DATABASE, which fails for `pg_stat_statements.max` once that library is loaded, and so stopped every shard.
+A model tester found that (`storedDefaultCanBecomeServerWide`). `restart` does not refuse a change of a custom entry: before its library is loaded, `auto_explain.log_min_duration` cannot be told from
 one that changes answers.

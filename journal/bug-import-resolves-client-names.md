@@ -13,7 +13,8 @@ the equality operator of the base type's default operator class.
 
 **Test.** `ImportSafetyTest.callsNoOverloadOfTheSourcesClients`.
 
-**Attempts and costs.** Removing `public` everywhere fails on a common schema: the planner inlines the SQL function of an expression index, whose body names
+**Attempts and costs.** The first version also ran the import's DDL without `public`, which broke a source's audit trigger. A model tester found that
+(`firesTheSourcesEventTriggersUnderItsSearchPath`). Removing `public` everywhere fails on a common schema: the planner inlines the SQL function of an expression index, whose body names
 another function without a schema. The test has that case. The planner also folds constants in index expressions as the reading user, which only the table's
 owner can exploit. `SET ROLE` is no barrier, since a function can reset it, and refusing superusers would break documented use. The manual says to connect as
 the owner.

@@ -31,39 +31,53 @@ public final class SessionDefaults {
   /** Lists the stored custom defaults, so that they can be told from the server owner's. */
   private static final String CUSTOM_NAMES_PARAMETER = "kiloshard.custom_defaults";
 
+  /**
+   * ALTER DATABASE rejects a parameter once its library has made it server-wide, even in RESET. An
+   * invalid entry of this array only gives a warning, as it does in the configuration file.
+   */
+  private static final String REPLACE_ENTRIES_SQL =
+      """
+      UPDATE pg_db_role_setting
+         SET setconfig = ARRAY(SELECT entry FROM unnest(setconfig) entry WHERE lower(split_part(entry, '=', 1)) <> ALL (?::text[])) || ?::text[]
+       WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())
+      """;
+
   private SessionDefaults() {}
 
   public static void storeDefaults(Connection connection, ClusterConfig config)
       throws SQLException {
-    var custom = new TreeMap<>(SessionParameters.selectCustomDefaults(config));
+    Queries.execute(
+        connection,
+        SessionParameters.selectUniformDefaults(config).entrySet().stream()
+            .map(
+                entry ->
+                    "ALTER DATABASE %s SET %s = %s"
+                        .formatted(
+                            ClusterConfig.DATABASE_NAME,
+                            entry.getKey(),
+                            SqlText.quoteLiteral(entry.getValue())))
+            .collect(Collectors.joining(";")));
+    storeCustomDefaults(connection, config);
+  }
+
+  private static void storeCustomDefaults(Connection connection, ClusterConfig config)
+      throws SQLException {
+    var defaults = new TreeMap<>(SessionParameters.selectCustomDefaults(config));
     // The others apply to a whole server, or only to its logs and plans.
-    Queries.queryColumn(
-            connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
-        .forEach(custom::remove);
-    var clauses = new ArrayList<String>();
-    for (String name :
-        Queries.queryColumn(
-            connection,
-            String.class,
-            "SELECT string_to_table((" + READ_SQL + "), ',')",
-            CUSTOM_NAMES_PARAMETER)) {
-      clauses.add("RESET " + SqlText.quoteIdentifier(name));
-    }
-    clauses.add("RESET " + CUSTOM_NAMES_PARAMETER);
-    if (!custom.isEmpty()) {
-      custom.put(CUSTOM_NAMES_PARAMETER, String.join(",", custom.keySet()));
-    }
-    for (var defaults : List.of(SessionParameters.selectUniformDefaults(config), custom)) {
-      defaults.forEach(
-          (name, value) ->
-              clauses.add(
-                  "SET " + SqlText.quoteIdentifier(name) + " = " + SqlText.quoteLiteral(value)));
+    Queries.queryColumn(connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
+        .forEach(defaults::remove);
+    var replacedNames = new ArrayList<>(defaults.keySet());
+    replacedNames.add(CUSTOM_NAMES_PARAMETER);
+    replacedNames.addAll(
+        List.of(Queries.queryValue(connection, String.class, READ_SQL, CUSTOM_NAMES_PARAMETER).split(",")));
+    if (!defaults.isEmpty()) {
+      defaults.put(CUSTOM_NAMES_PARAMETER, String.join(",", defaults.keySet()));
     }
     Queries.execute(
         connection,
-        clauses.stream()
-            .map(clause -> "ALTER DATABASE " + ClusterConfig.DATABASE_NAME + " " + clause)
-            .collect(Collectors.joining(";")));
+        REPLACE_ENTRIES_SQL,
+        replacedNames.toArray(String[]::new),
+        defaults.entrySet().stream().map(entry -> entry.getKey() + "=" + entry.getValue()).toArray(String[]::new));
   }
 
   /** Returns the parameters whose default on this shard is not that of {@code config}. */

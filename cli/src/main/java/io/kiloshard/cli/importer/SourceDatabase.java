@@ -6,6 +6,7 @@ import io.kiloshard.agent.move.TransferSettings;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.config.ClusterConfig;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -87,7 +88,7 @@ record SourceDatabase(Endpoint endpoint) {
 
   /** Commits the transaction of {@link #blockWrites}, with a mark for {@link #hasCutover}. */
   static void commitCutover(Connection blocker, String importId) throws SQLException {
-    Queries.execute(
+    executeDdl(
         blocker,
         "COMMENT ON SCHEMA %s IS %s".formatted(OBJECT_NAME, SqlText.quoteLiteral(importId)));
     blocker.commit();
@@ -109,7 +110,7 @@ record SourceDatabase(Endpoint endpoint) {
     stopReplication(source);
     // PostgreSQL 18 rejects UPDATE and DELETE while a replica identity has an unpublished column.
     boolean publishesGenerated = source.getMetaData().getDatabaseMajorVersion() >= 18;
-    Queries.execute(
+    executeDdl(
         source,
         "CREATE PUBLICATION %s %s %s"
             .formatted(
@@ -124,7 +125,7 @@ record SourceDatabase(Endpoint endpoint) {
     if (hasSlot(source)) {
       Queries.execute(source, "SELECT pg_drop_replication_slot(" + SLOT_NAME_SQL + ")");
     }
-    Queries.execute(source, "DROP PUBLICATION IF EXISTS " + OBJECT_NAME);
+    executeDdl(source, "DROP PUBLICATION IF EXISTS " + OBJECT_NAME);
   }
 
   /**
@@ -141,7 +142,7 @@ record SourceDatabase(Endpoint endpoint) {
       try {
         Queries.execute(source, "SET LOCAL statement_timeout = " + LOCK_TIMEOUT_MILLIS);
         Queries.execute(source, "LOCK " + formatNames(tables) + " IN EXCLUSIVE MODE");
-        Queries.execute(
+        executeDdl(
             source, "SET LOCAL statement_timeout = 0; " + formatRejectingTriggers(tables));
         return startNanos;
       } catch (SQLException e) {
@@ -157,6 +158,13 @@ record SourceDatabase(Endpoint endpoint) {
         Thread.sleep(LOCK_TIMEOUT_MILLIS);
       }
     }
+  }
+
+  /** The source's event triggers can rely on its search path. {@code sql} qualifies its names. */
+  private static void executeDdl(Connection source, String sql) throws SQLException {
+    Queries.execute(
+        source,
+        "SET search_path = DEFAULT; %s; SET search_path = %s".formatted(sql, ClusterConfig.SUPERUSER_SEARCH_PATH));
   }
 
   private static String formatRejectingTriggers(List<SourceTable> tables) {

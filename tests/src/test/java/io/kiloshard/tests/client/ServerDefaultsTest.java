@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.agent.schema.SessionDefaults;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -129,6 +131,28 @@ class ServerDefaultsTest {
           .contains("shop.currency=EUR")
           .doesNotContain("shop.region");
     }
+  }
+
+  @Test
+  void storedDefaultCanBecomeServerWide() throws Exception {
+    try (Connection shard = cluster.openShardConnection("shard-1")) {
+      ClusterConfig config = cluster.getConfig();
+      SessionDefaults.storeDefaults(shard, config.withOverrides(Map.of(), Map.of("pg_stat_statements.max", "200")));
+      executeSql(shard, "ALTER SYSTEM SET shared_preload_libraries = pg_stat_statements");
+    }
+    cluster.stopNode("shard-1");
+    cluster.startNode("shard-1");
+
+    Polling.waitUntil(
+        "the agent has removed the entry",
+        () -> {
+          try (Connection shard = cluster.openShardConnection("shard-1")) {
+            return !queryString(shard, "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0").contains("pg_stat_statements");
+          } catch (SQLException notStarted) {
+            return false;
+          }
+        });
+    cluster.waitUntilReady();
   }
 
   @Test

@@ -487,6 +487,21 @@ class ImportSafetyTest {
   }
 
   @Test
+  void firesTheSourcesEventTriggersUnderItsSearchPath() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE ddl_history (tag text)",
+        "CREATE TABLE coupons (id int PRIMARY KEY)",
+        "CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO ddl_history VALUES (tg_tag); END'",
+        "CREATE EVENT TRIGGER ddl_audit ON ddl_command_end EXECUTE FUNCTION log_ddl()");
+    writePlacement("skip: [ddl_history, log_ddl, ddl_audit]");
+    runImport("start");
+    runImport("cutover");
+
+    assertThat(queryRows(source, "TABLE ddl_history")).contains(List.of("DROP PUBLICATION"));
+  }
+
+  @Test
   void startsAgainAfterAnAbort() throws Exception {
     executeSql(source, "CREATE SCHEMA sales", "CREATE TABLE sales.leads (id int PRIMARY KEY)");
     runImport("start");
