@@ -3,7 +3,6 @@ package io.kiloshard.proxy.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toMap;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
@@ -26,15 +25,17 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import io.kiloshard.sql.syntax.Parser;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
@@ -150,6 +151,12 @@ public final class ClientStatement {
           SqlState.READ_ONLY_TRANSACTION,
           "cannot execute a schema statement in a read-only transaction");
     }
+    return text.isDdl()
+        ? session.getPortals().prepareForDdl().thenCompose(_ -> runPlan(session, parameters))
+        : runPlan(session, parameters);
+  }
+
+  private CompletableFuture<Result> runPlan(Session session, Parameters parameters) {
     return session.runStatement(
         () ->
             plan != null && isPlanCurrent(session)
@@ -276,6 +283,7 @@ public final class ClientStatement {
     return text.isDdl()
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
         : loadUnusedTypeNames(session)
+            .thenCompose(_ -> castDeclaredTypes(session, this::needsOwnType))
             .thenCompose(_ -> planQuery(session, parameterTypes))
             .thenCompose(query -> restoreDeclaredTypes(session, query))
             .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session));
@@ -309,21 +317,37 @@ public final class ClientStatement {
   private CompletableFuture<PreparedQuery> restoreDeclaredTypes(
       Session session, PreparedQuery query) {
     int[] inferredTypes = query.getDescription().parameterTypes();
-    var lostIndexes = new ArrayList<Integer>();
-    for (int index = 0; plan == null && index < declaredTypes.length; index++) {
-      if (TypeOids.isUserDefined(declaredTypes[index])
-          && !TypeOids.isUserDefined(inferredTypes[index])) {
-        lostIndexes.add(index);
-      }
-    }
-    if (lostIndexes.isEmpty()) {
-      return completedFuture(query);
+    return castDeclaredTypes(session, index -> !TypeOids.isUserDefined(inferredTypes[index]))
+        .thenCompose(
+            hasNewCasts ->
+                hasNewCasts ? planQuery(session, declaredTypes) : completedFuture(query));
+  }
+
+  /** Tests for a parameter whose type a shard may be unable to infer, as in {@code $1 IS NULL}. */
+  private boolean needsOwnType(int index) {
+    return ParameterCasts.lacksTypeContext(text.sql(), index + 1);
+  }
+
+  /**
+   * Adds casts for the parameters of user-defined types that {@code filter} accepts, and tells
+   * whether there were any. Only the first plan does that.
+   */
+  private CompletableFuture<Boolean> castDeclaredTypes(Session session, IntPredicate filter) {
+    int[] indexes =
+        IntStream.range(0, plan == null ? declaredTypes.length : 0)
+            .filter(index -> TypeOids.isUserDefined(declaredTypes[index]))
+            .filter(filter)
+            .toArray();
+    if (indexes.length == 0) {
+      return completedFuture(false);
     }
     return UserTypeNames.queryAllNames(session, declaredTypes)
-        .thenCompose(
+        .thenApply(
             names -> {
-              castTypeNames = lostIndexes.stream().collect(toMap(index -> index, names::get));
-              return planQuery(session, declaredTypes);
+              var typeNames = new HashMap<>(castTypeNames);
+              Arrays.stream(indexes).forEach(index -> typeNames.put(index, names.get(index)));
+              castTypeNames = typeNames;
+              return true;
             });
   }
 

@@ -247,6 +247,7 @@ record UniqueInsert(
                         holdersByRow.putIfAbsent(rowIndex, holder);
                       } else if (holder != null) {
                         recordViolation(store, claim);
+                        recordHolder(store, claim, holder);
                       }
                     });
               });
@@ -256,6 +257,15 @@ record UniqueInsert(
     private void recordViolation(ClaimStore store, Claim claim) {
       violations.computeIfAbsent(
           store.getSql().key().name(), _ -> store.getSql().createViolation(claim.keyValues()));
+    }
+
+    /** DO UPDATE can free the key. A trigger could do that without returning a row. */
+    private void recordHolder(ClaimStore store, Claim claim, String holder) {
+      if (plan.text.getOnConflict() != null
+          && updatesOnConflict()
+          && !plan.text.getTable().hasTrait(Table.Trait.TRIGGERS)) {
+        write.recordHolder(store, claim.digest(), holder);
+      }
     }
 
     private boolean updatesOnConflict() {
