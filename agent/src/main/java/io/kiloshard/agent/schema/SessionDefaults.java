@@ -64,12 +64,15 @@ public final class SessionDefaults {
       throws SQLException {
     var defaults = new TreeMap<>(SessionParameters.selectCustomDefaults(config));
     // The others apply to a whole server, or only to its logs and plans.
-    Queries.queryColumn(connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
+    Queries.queryColumn(
+            connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
         .forEach(defaults::remove);
     var replacedNames = new ArrayList<>(defaults.keySet());
     replacedNames.add(CUSTOM_NAMES_PARAMETER);
     replacedNames.addAll(
-        List.of(Queries.queryValue(connection, String.class, READ_SQL, CUSTOM_NAMES_PARAMETER).split(",")));
+        List.of(
+            Queries.queryValue(connection, String.class, READ_SQL, CUSTOM_NAMES_PARAMETER)
+                .split(",")));
     if (!defaults.isEmpty()) {
       defaults.put(CUSTOM_NAMES_PARAMETER, String.join(",", defaults.keySet()));
     }
@@ -77,7 +80,9 @@ public final class SessionDefaults {
         connection,
         REPLACE_ENTRIES_SQL,
         replacedNames.toArray(String[]::new),
-        defaults.entrySet().stream().map(entry -> entry.getKey() + "=" + entry.getValue()).toArray(String[]::new));
+        defaults.entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + entry.getValue())
+            .toArray(String[]::new));
   }
 
   /** Returns the parameters whose default on this shard is not that of {@code config}. */

@@ -142,8 +142,7 @@ record SourceDatabase(Endpoint endpoint) {
       try {
         Queries.execute(source, "SET LOCAL statement_timeout = " + LOCK_TIMEOUT_MILLIS);
         Queries.execute(source, "LOCK " + formatNames(tables) + " IN EXCLUSIVE MODE");
-        executeDdl(
-            source, "SET LOCAL statement_timeout = 0; " + formatRejectingTriggers(tables));
+        executeDdl(source, "SET LOCAL statement_timeout = 0; " + formatRejectingTriggers(tables));
         return startNanos;
       } catch (SQLException e) {
         source.rollback();
@@ -164,7 +163,8 @@ record SourceDatabase(Endpoint endpoint) {
   private static void executeDdl(Connection source, String sql) throws SQLException {
     Queries.execute(
         source,
-        "SET search_path = DEFAULT; %s; SET search_path = %s".formatted(sql, ClusterConfig.SUPERUSER_SEARCH_PATH));
+        "SET search_path = DEFAULT; %s; SET search_path = %s"
+            .formatted(sql, ClusterConfig.SUPERUSER_SEARCH_PATH));
   }
 
   private static String formatRejectingTriggers(List<SourceTable> tables) {

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -137,7 +137,8 @@ class ServerDefaultsTest {
   void storedDefaultCanBecomeServerWide() throws Exception {
     try (Connection shard = cluster.openShardConnection("shard-1")) {
       ClusterConfig config = cluster.getConfig();
-      SessionDefaults.storeDefaults(shard, config.withOverrides(Map.of(), Map.of("pg_stat_statements.max", "200")));
+      SessionDefaults.storeDefaults(
+          shard, config.withOverrides(Map.of(), Map.of("pg_stat_statements.max", "200")));
       executeSql(shard, "ALTER SYSTEM SET shared_preload_libraries = pg_stat_statements");
     }
     cluster.stopNode("shard-1");
@@ -147,7 +148,8 @@ class ServerDefaultsTest {
         "the agent has removed the entry",
         () -> {
           try (Connection shard = cluster.openShardConnection("shard-1")) {
-            return !queryString(shard, "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0").contains("pg_stat_statements");
+            return !queryString(shard, "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0")
+                .contains("pg_stat_statements");
           } catch (SQLException notStarted) {
             return false;
           }
