@@ -26,7 +26,8 @@ Pipelines keep the old rule, because their later statements must see what an ear
 **A slow scan** had neither a wait nor a new transaction ID, so its cut held commits for up to 5 s and it never finished (a model tester's `bulk_write_starves_beside_inserts`). The probe now also accepts a
 `backend_xmin` after BindComplete, unless the transaction has an open portal.
 
-**Failed attempt.** Admitting a new key only in the missing row's bucket, on a row with an `xmax`, skipped the candidates that the holder had renumbered (`limited_lock_skips_renumbered_rows`). Only the row that was waited for stays locked.
+**Failed attempt.** Admitting a new key only in the missing row's bucket, on a row with an `xmax`, skipped the candidates that the holder had renumbered (`limited_lock_skips_renumbered_rows`), and a row whose key changed just before its lock
+(`limited_lock_skips_row_with_changing_key`). Only a row that was waited for stays locked. It also needed SELECT on the whole table (`limited_lock_needs_table_privilege`), and was undone.
 
 **Wrong guess.** The early validation first covered only the waiting part. The part that had finished was rejected, and the scatter still waited for the other.
 

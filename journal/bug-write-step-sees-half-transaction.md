@@ -25,7 +25,7 @@ the snapshot, though, and a second model tester got unequal counts from two DELE
 
 **A row that is always locked.** A second write needs the hold across the first, which then waited for a held commit in each of 12 attempts, and the statement got `40001`. Now `WriteLocks` first locks the rows of the earlier
 attempt's writes, with queries that `LockCalls` derives from them, and only then takes the cut. It cannot do that for a condition with a user's or volatile function, or after SKIP LOCKED or NOWAIT, whose rows would differ.
-The statement then acts like one that arrived after the wait.
+If a query fails, as for a role that may only delete (`retried_delete_needs_update_privilege`), the next attempts do without them. A repeated statement acts like one that arrived after the wait.
 
 **Cost.** A savepoint and its release for such statements in a transaction block, and a cut beside concurrent commits on their tables. Under contention for rows that an early step does not name by a key, they can get `40001`. The flag has a protocol field of its own, because
 agents of the earlier release reject unknown flags.

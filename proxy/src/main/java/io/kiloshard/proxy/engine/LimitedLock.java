@@ -8,8 +8,10 @@ import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.transport.Futures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,6 +28,9 @@ final class LimitedLock {
 
   private static final int PREFIX_GROWTH_FACTOR = 4;
 
+  /** Ends the attempts at a row that only a volatile condition excludes from its lock. */
+  private static final int MAX_MISS_COUNT = 32;
+
   private final LongFunction<CompletableFuture<RowBatch>> candidateReader;
   private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
@@ -35,8 +40,8 @@ final class LimitedLock {
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
 
-  /** The keys that were missing once, and that another row may have taken. */
-  private final Set<ByteBuffer> retriedCandidates = new HashSet<>();
+  /** How often each key was missing. A row can take it again. */
+  private final Map<ByteBuffer, Integer> missCounts = new HashMap<>();
 
   /** The buckets of all candidates so far. A row never leaves its bucket. */
   private BucketSet candidateBuckets = BucketSet.EMPTY;
@@ -127,7 +132,7 @@ final class LimitedLock {
               }
               if (lockedCount == 0) {
                 listCandidates(candidates).stream()
-                    .filter(retriedCandidates::add)
+                    .filter(key -> missCounts.merge(key, 1, Integer::sum) < MAX_MISS_COUNT)
                     .forEach(seenCandidates::remove);
               }
               return addChangedKeys();

@@ -282,6 +282,42 @@ class WaitingWriteTest {
     write.get();
   }
 
+  /** The keys have their claims on several shards. */
+  @Test
+  void insertsOfADeletedGlobalKeyDoNotDeadlock() throws Exception {
+    executeSql(holder, "CREATE TABLE codes (id int, code int UNIQUE) WITH (shard_key = 'id')");
+    for (int code = 0; code < 4; code++) {
+      String insert = "INSERT INTO codes VALUES (%d, %d)".formatted(bank.getKey(0), code);
+      executeSql(holder, "TRUNCATE codes", insert);
+      executeSql(holder, "BEGIN", "DELETE FROM codes");
+      Future<?> skipping =
+          startWaiter(
+              connection ->
+                  executeSql(
+                      connection,
+                      "BEGIN",
+                      "UPDATE accounts SET visits = 1",
+                      insert + " ON CONFLICT DO NOTHING",
+                      "COMMIT"));
+      Future<?> claiming =
+          bank.startTask(
+              0,
+              connection ->
+                  assertThat(
+                          tryExecuteSql(
+                              connection,
+                              "BEGIN; UPDATE savings SET visits = 1; " + insert + "; COMMIT"))
+                      .isIn("success", "23505"));
+      Polling.waitUntil(
+          "both inserts wait",
+          () -> cluster.queryShards("SELECT pid FROM pg_locks WHERE NOT granted").size() >= 2);
+      executeSql(holder, "COMMIT");
+
+      skipping.get();
+      claiming.get();
+    }
+  }
+
   @Test
   void victimOfDeadlockInSortedLockKeepsItsSavepoint() throws Exception {
     String query =

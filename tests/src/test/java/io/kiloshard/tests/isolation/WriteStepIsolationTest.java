@@ -6,6 +6,7 @@ import static io.kiloshard.tests.harness.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -174,6 +175,22 @@ class WriteStepIsolationTest {
       assertThat(queryLong(connection, "SELECT sum(visits) FROM savings")).isEqualTo(5);
       assertThat(queryLong(connection, "SELECT sum(visits) FROM accounts")).isEqualTo(5);
     }
+  }
+
+  /** The lock query of a repeated DELETE needs the UPDATE privilege. */
+  @Test
+  void repeatedDeleteNeedsNoUpdatePrivilege() throws Exception {
+    try (Connection connection = bank.openConnection(0)) {
+      executeSql(connection, "REVOKE UPDATE ON savings FROM CURRENT_USER, kiloshard_application");
+      Sql.assertSqlState("42501", connection, "SELECT FROM savings FOR UPDATE");
+    }
+    bank.runBeside(
+        bank::transferBetweenAccounts,
+        5,
+        connection ->
+            executeSql(
+                connection,
+                "WITH removed AS (DELETE FROM savings WHERE visits < 0) DELETE FROM accounts WHERE visits < 0"));
   }
 
   @Test

@@ -80,6 +80,10 @@ final class ExistingKeys {
       return insert.get();
     }
     gateway.makeWritesUndoable();
+    // A row that takes one of these keys rejects the attempt. It must not wait for the claim first,
+    // whose holder may be waiting for that row.
+    heldKeys.forEach(
+        (arbiter, held) -> held.values().forEach(claim -> write.recordReservation(arbiter, claim)));
     return Futures.callSafely(insert)
         .exceptionallyCompose(
             failure ->
