@@ -3,6 +3,7 @@ package io.kiloshard.proxy.session;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
@@ -11,7 +12,10 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.RoutineCalls;
 import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.rewrite.ViewExpander;
+import io.kiloshard.sql.syntax.Parser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -52,7 +56,7 @@ final class CursorCommands {
     }
     Analysis analysis = statement.analyzeText(session);
     checkQuery(analysis, command);
-    if (hasSideEffects(analysis)) {
+    if (hasSideEffects(analysis) || callsVolatileFunction(session, analysis)) {
       // The commit of a holdable cursor evaluates all its rows.
       session.getTransaction().beginImplicit();
     }
@@ -69,6 +73,19 @@ final class CursorCommands {
         || !analysis.lockingBlocks().isEmpty()
         || analysis.routineCalls().writesTables()
         || analysis.hasFeature(Analysis.Feature.WRITES_HOME);
+  }
+
+  /** Tests for a function, also in a view, that would see or make changes after the DECLARE. */
+  private static boolean callsVolatileFunction(Session session, Analysis analysis) {
+    Catalog catalog = analysis.catalog();
+    List<String> searchPath = session.getSearchPath();
+    String sql = ViewExpander.expandForAnalysis(analysis, catalog, searchPath).sql();
+    RoutineCalls calls =
+        sql.equals(analysis.sql())
+            ? analysis.routineCalls()
+            : Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath)
+                .routineCalls();
+    return calls.readsLatestRows() || calls.writesTables();
   }
 
   /** Applies PostgreSQL's restrictions, since no shard receives the DECLARE. */

@@ -226,6 +226,35 @@ class InterruptedMembershipTest {
   }
 
   @Test
+  void referenceWriteInATransactionOutlastsARemoval() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE fees (id int PRIMARY KEY, amount int) WITH (reference = true)",
+        "INSERT INTO fees VALUES (1, 0)");
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    try (Connection writer = cluster.openConnection();
+        Connection shard = cluster.openShardConnection("shard-0")) {
+      // The write then waits between its locks and the update of the other copy.
+      Sql.executeSql(shard, "BEGIN", "SELECT FROM fees FOR UPDATE");
+      var write =
+          CompletableFuture.supplyAsync(
+              () -> Sql.tryExecuteSql(writer, "BEGIN; UPDATE fees SET amount = amount + 1"),
+              Thread::startVirtualThread);
+      waitForLockWaiters(1);
+      var removal = startCommand("shard", "remove", "shard-1");
+      Polling.waitUntil(
+          "the removal waits", () -> cluster.getStatus().toString().contains("must end first"));
+      Sql.executeSql(shard, "COMMIT");
+      String outcome = write.join();
+      Sql.executeSql(writer, "COMMIT");
+
+      assertThat(removal.join().exitCode()).isZero();
+      assertThat(outcome).isEqualTo("success");
+      assertThat(Sql.queryLong(connection, "SELECT amount FROM fees")).isOne();
+    }
+  }
+
+  @Test
   void deletionKeepsTheNodesThatAnotherCommandHasAdded() throws Exception {
     LocalCluster earlier = LocalCluster.open(cluster.getConfigFile());
     cluster.runCommand("shard", "add", "--no-rebalance");
