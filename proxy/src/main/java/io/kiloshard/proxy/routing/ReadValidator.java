@@ -120,6 +120,7 @@ final class ReadValidator {
   private TableSet earlierTables = TableSet.EMPTY;
   private BucketSet buckets = BucketSet.ALL;
   private long cutNanos;
+  private long nanosBeforeWrite;
   private int roundCount;
   private boolean isSuperseded;
   private boolean hasValidatedWrite;
@@ -234,6 +235,9 @@ final class ReadValidator {
     }
     if (writes && round.canBeRejected) {
       createSavepoint(round.transaction);
+    }
+    if (writes && !hasWritten) {
+      nanosBeforeWrite = getElapsedNanos();
     }
     hasWrittenAfterRead |= writes && roundCount > 0;
     hasWritten |= writes;
@@ -453,6 +457,12 @@ final class ReadValidator {
         && transaction.equals(session.getTransaction())) {
       savepointIndex = transaction.createSavepoint();
     }
+  }
+
+  /** Whether the reads before the first write took longer than any cut can hold commits. */
+  boolean exceedsMaxHold() {
+    return TimeUnit.NANOSECONDS.toMillis(hasWritten ? nanosBeforeWrite : getElapsedNanos())
+        > MAX_HOLD_MILLIS;
   }
 
   boolean hasPlan() {

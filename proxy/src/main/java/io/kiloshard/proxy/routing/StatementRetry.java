@@ -98,10 +98,10 @@ final class StatementRetry<T> {
     // expired.
     boolean needsLongHold =
         (plan.hasSeveralRounds() || reads.hasPlan()) && (plan.writes() || !ownTables.isEmpty());
-    if (checksOrder
-        && mayNeedCutOnlyForOrder
-        && needsLongHold
-        && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS) {
+    boolean isSlowForOrder =
+        checksOrder && mayNeedCutOnlyForOrder && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS;
+    // A cut that must expire before the last step would only stall the writers.
+    if (needsLongHold && (isSlowForOrder || (plan.hasSeveralRounds() && reads.exceedsMaxHold()))) {
       checksOrder = false;
       return null;
     }
