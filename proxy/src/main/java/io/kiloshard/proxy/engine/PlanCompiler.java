@@ -80,7 +80,8 @@ final class PlanCompiler {
           new ChooseRouteOperator(
               (RouteOperator) compileNode(node.route()),
               new DeferredOperator(engine, node.distributed()),
-              node.hasRowSideEffects());
+              node.hasRowSideEffects(),
+              node.readsLatestRows());
       case RowSourceNode node -> new ScatterOperator(node, LimitClause.ALL);
       case LimitNode node -> new ScatterOperator(node.input(), node.range());
       case LockRowsNode node ->
@@ -90,7 +91,7 @@ final class PlanCompiler {
               compileRowSource(node.locker()),
               node.range(),
               node.skipsLockedRows(),
-              node.successors() == null ? null : compileRowSource(node.successors()),
+              node.hasImmutableKeys(),
               memory);
       case LockReferenceRowsNode node ->
           new LockReferenceRowsOperator(

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs a {@link ClaimFirstNode}. */
 record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOperator general)
@@ -38,7 +39,11 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
             .map(key -> KeyTexts.decodeValues(key, types, parameters))
             .filter(Objects::nonNull)
             .toList();
-    if (shardKey == null || keyTexts.size() < node.keyValues().size()) {
+    // Assignment to varchar(n) can remove trailing spaces.
+    if (shardKey == null
+        || keyTexts.size() < node.keyValues().size()
+        || Stream.concat(shardKey.stream(), keyTexts.stream().flatMap(List::stream))
+            .anyMatch(text -> text.endsWith(" "))) {
       return general.execute(context, parameters);
     }
     boolean canSpeculate = context.getGateway().maySkipKeyLocks();
