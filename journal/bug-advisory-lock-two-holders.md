@@ -28,7 +28,9 @@ sent the last successful check, and a new runtime grants no lock for 3.5 s. A st
 
 - **Tests.** The two on advisory locks in `NodeIdentityTest`, and `SessionLockTest.replicatedShardGrantsNoLockUntilTheLeasesOfTheHoldersHaveEnded`. The test of the frozen host passes without the fix
   if a busy host slows the failover, so the other two check one half each.
-- **Cost.** Advisory locks of both levels wait for 3.5 s instead of 1 s after a failover, switchover or restart of a replicated home shard.
+- **Regression.** A model tester raised `failover_timeout_millis` and paused the standby, which closed the session (`standby_pause_ends_advisory_lock`). The lease now grows with that
+  setting, and the grace period is 10% longer (`PausedStandbyLockTest`).
+- **Cost.** By default, advisory locks of both levels wait for 3.9 s instead of 1 s after a failover, switchover or restart of a replicated home shard.
 
 ## The limit of 46 locks
 

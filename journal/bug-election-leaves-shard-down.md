@@ -11,6 +11,8 @@ Found by a model tester: `forced_switchover_ignored_after_lost_election`, `stand
 
 Releasing a standby whose agent is down was rejected, because that leaves one copy.
 
+A new leader first took every agent for running (`new_controller_elects_standby_without_agent`), and now needs one answer from it.
+
 **Limit.** An agent counts as down after 2.75 s. If a standby is promoted sooner, or loses its agent just after, the shard waits for that agent.
 
 **Tests.** `FailureDetectionTest`, `SupervisorTest.startCreatesNoDirectoryForANodeThatIsBeingRepaired`.

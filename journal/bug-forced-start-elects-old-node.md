@@ -16,6 +16,14 @@ Terms that agents remember would miss a released standby.
 **Wrong guess.** The simulation first rolled the record back in the instant after a promotion, and adopted the deposed primary under its last lease. A forced start
 follows an outage of the quorum, which is longer than 450 ms.
 
+**Regressions.** A model tester found three in the first version.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `force_start_elects_deposed_primary` | An agent with several nodes of the shard confirmed its lease for any of them | The request names the node (`PrimaryConfirmationTest`) |
+| `degraded_primary_hangs_long_after_force_start` | A degraded primary that kept serving was never recorded again | It is (`FailureDetectionTest`) |
+| `forced_member_never_rejoins` | A member that was forced beside a running quorum refused that leader's lower epoch | It passes the gate again and drops the unused epoch (`StartGateTest` covers the gate; only the script covers the restart) |
+
 **Cost.** After a forced start, a shard that is not serving and has lost a node for good needs `shard switchover --force`.
 
 **Limit.** Two of three members with old or empty disks, started without force while the third has no newer log, look like a healthy ensemble.

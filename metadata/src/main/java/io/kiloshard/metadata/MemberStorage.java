@@ -55,6 +55,19 @@ final class MemberStorage {
     }
   }
 
+  /** Tests for an epoch that a forced start has set, and no leader has used. */
+  synchronized boolean hasUnusedGeneration() throws IOException {
+    long epoch = readAcceptedEpoch();
+    return epoch > 0 && epoch % LogPosition.EPOCHS_PER_GENERATION == 0;
+  }
+
+  /** Lowers the accepted epoch to the current one, as an older disk would have it. */
+  synchronized void resetAcceptedEpoch() throws IOException {
+    DurableFiles.writeAtomically(
+        database.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME),
+        Long.toString(readPosition().currentEpoch()));
+  }
+
   /** Returns the snapshots, logs and epoch files as a ZIP archive. */
   synchronized byte[] readArchive() throws IOException {
     LogPosition position = readPosition();

@@ -1,5 +1,6 @@
 package io.kiloshard.metadata;
 
+import java.io.IOException;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -30,6 +31,7 @@ public final class MetadataServer implements AutoCloseable {
   public static final String FORCE_START_METHOD = "metadata.force_start";
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration EXCLUSION_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final ClusterConfig config;
   private final NodeConfig node;
@@ -43,6 +45,10 @@ public final class MetadataServer implements AutoCloseable {
           .name("metadata-member")
           .daemon()
           .unstarted(new PeriodicTask(RETRY_DELAY, this::runMember));
+  private final Thread exclusionThread =
+      Thread.ofVirtual()
+          .name("metadata-exclusion")
+          .unstarted(new PeriodicTask(EXCLUSION_CHECK_INTERVAL, this::stopExcludedMember));
   private volatile @Nullable QuorumPeer peer;
   private boolean closed;
 
@@ -78,6 +84,7 @@ public final class MetadataServer implements AutoCloseable {
         .getRegistry()
         .gauge("kiloshard.metadata.leader", server, self -> self.isLeader() ? 1 : 0);
     server.memberThread.start();
+    server.exclusionThread.start();
     return server;
   }
 
@@ -95,6 +102,7 @@ public final class MetadataServer implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    exclusionThread.interrupt();
     Transport.stopEventLoopGroup(group);
     QuorumPeer running = peer;
     if (running != null) {
@@ -126,6 +134,13 @@ public final class MetadataServer implements AutoCloseable {
   private synchronized boolean forceStart() {
     gate.setForced(peer == null);
     return peer == null;
+  }
+
+  private void stopExcludedMember() throws IOException {
+    QuorumPeer running = peer;
+    if (running != null && gate.isExcludedByForcedStart()) {
+      running.shutdown();
+    }
   }
 
   private synchronized boolean isClosed() {

@@ -51,6 +51,9 @@ final class StartGate {
     for (var peer : statuses.entrySet()) {
       if (peer.getValue().serving()) {
         client.call(peer.getKey().getRpcAddress(), BARRIER_METHOD, new Empty(), Long.class);
+        if (storage.hasUnusedGeneration()) {
+          storage.resetAcceptedEpoch();
+        }
         return true;
       }
     }
@@ -66,6 +69,17 @@ final class StartGate {
       loggedAbsentNames = absentNames;
     }
     return false;
+  }
+
+  /**
+   * Tests whether the other members have a quorum without this member's forced start. It can follow
+   * their leader only after it has passed the gate again.
+   */
+  boolean isExcludedByForcedStart() throws IOException {
+    long epoch = storage.readAcceptedEpoch();
+    return storage.hasUnusedGeneration()
+        && readPeerStatuses().values().stream()
+            .anyMatch(peer -> peer.serving() && peer.acceptedEpoch() < epoch);
   }
 
   private Map<NodeConfig, MemberStatus> readPeerStatuses() {

@@ -52,6 +52,25 @@ class StartGateTest {
   }
 
   @Test
+  void memberThatWasForcedAloneJoinsTheQuorumOfTheOthers() throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 3)) {
+      ensemble.startMembers(0, 1, 2);
+      ensemble.connectStore().close();
+      ensemble.stopMembers(0);
+      ensemble.connectStore().close();
+      new MemberStorage(ensemble.config.getNodeDirectory("metadata-0"))
+          .raiseAcceptedEpoch(LogPosition.EPOCHS_PER_GENERATION);
+
+      ensemble.startMembers(0);
+
+      try (var store = ensemble.connectStore()) {
+        store.createRecord("later", 1);
+        assertThat(store.readGeneration("later")).isZero();
+      }
+    }
+  }
+
+  @Test
   void resynchronizesEmptyMemberAndStartsWithoutAbsentMemberWhenForced() throws Exception {
     try (var ensemble = new TestEnsemble(directory, 3);
         var client = new ControlClient(RpcSecurity.from(ensemble.config))) {

@@ -42,7 +42,7 @@ public final class StatementProfile {
 
   public final boolean callsNextval;
 
-  final boolean takesAdvisoryLock;
+  public final boolean takesAdvisoryLock;
   public final boolean takesSessionLock;
   public final boolean checksSessionLock;
 

@@ -40,6 +40,10 @@ public final class ReplicatedPrimary {
         .registerMethod(
             Replication.ENABLE_LEASE_METHOD, Integer.class, id -> enableLease(agent.getShard(id)))
         .registerMethod(
+            Replication.CONFIRM_PRIMARY_METHOD,
+            Replication.Primary.class,
+            primary -> confirmPrimary(agent.getShard(primary.shardId()), primary.nodeName()))
+        .registerMethod(
             Replication.DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id)));
     // The server's setting decides, because this agent's routing table may predate the standbys.
     agent.addActivationHook(
@@ -78,6 +82,15 @@ public final class ReplicatedPrimary {
                       .map(shard -> table.withShard(shard.asReplicated()))
                       .orElse(table));
     }
+  }
+
+  private static Empty confirmPrimary(ShardRuntime shard, String nodeName) {
+    if (!shard.getInfo().primary().equals(nodeName)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this agent serves %s instead of %s".formatted(shard.getInfo().primary(), nodeName));
+    }
+    return enableLease(shard);
   }
 
   private static Empty enableLease(ShardRuntime shard) {

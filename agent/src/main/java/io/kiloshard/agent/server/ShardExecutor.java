@@ -324,9 +324,8 @@ public final class ShardExecutor {
         .getEventLoop()
         .schedule(
             () -> shard.advisoryLockGrace().complete(null),
-            shard.runtime().getInfo().replicated()
-                ? AdvisoryLockCalls.LEASE_MILLIS
-                : AdvisoryLockCalls.GRACE_MILLIS,
+            AdvisoryLockCalls.computeGraceMillis(
+                shard.runtime().getAgent().getConfig(), shard.runtime().getInfo().replicated()),
             TimeUnit.MILLISECONDS);
     var sweep =
         shard
@@ -521,6 +520,7 @@ public final class ShardExecutor {
                     && statement.waitStartNanos - deadlineNanos < 0
                     && !isCopyAwaitingNewBackend(statement, nowNanos)
                     && !isQueuedReport(statement)
+                    && (!statement.profile.takesAdvisoryLock || shard.advisoryLockGrace().isDone())
                     && !isInAdvancingQueue(statement, deadlineNanos))
         .forEach(request -> request.abort(createQueueTimeoutError(request)));
     transactions.findLongTransactions(nowNanos);

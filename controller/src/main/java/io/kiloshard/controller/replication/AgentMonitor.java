@@ -22,6 +22,7 @@ final class AgentMonitor {
   private final ControlClient client;
   private final Duration timeout;
   private final Map<Address, Integer> unansweredCounts = new ConcurrentHashMap<>();
+  private final Set<Address> answeredAgents = ConcurrentHashMap.newKeySet();
 
   AgentMonitor(ControlClient client, Duration failoverTimeout) {
     this.client = client;
@@ -35,8 +36,15 @@ final class AgentMonitor {
       client
           .callAsync(
               agent.toSocketAddress(), Replication.PING_METHOD, new Empty(), Empty.class, timeout)
-          .thenRun(() -> unansweredCounts.remove(agent));
+          .thenRun(() -> {
+                unansweredCounts.remove(agent);
+                answeredAgents.add(agent);
+              });
     }
+  }
+
+  boolean isKnownToRun(Address agent) {
+    return answeredAgents.contains(agent) && isResponsive(agent);
   }
 
   boolean isResponsive(Address agent) {

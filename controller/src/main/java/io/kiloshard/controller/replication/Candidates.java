@@ -34,7 +34,7 @@ final class Candidates {
       ReplicationState state, Map<String, NodeStatus> statuses, ReplicaSet replicas) {
     Map<String, NodeStatus> candidates = findCandidates(state, statuses, replicas);
     if (candidates.isEmpty()
-        || candidates.keySet().stream().anyMatch(replicas::isAgentResponsive)) {
+        || candidates.keySet().stream().anyMatch(replicas::isAgentKnownToRun)) {
       return candidates;
     }
     Set<String> names = new TreeSet<>(candidates.keySet());

@@ -199,11 +199,26 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
+  public boolean isAgentKnownToRun(String node) {
+    return agents.isKnownToRun(shard.getNode(node).agentAddress());
+  }
+
+  @Override
+  public boolean confirmPrimary(String node) {
+    return tryCallAgent(
+        node, Replication.CONFIRM_PRIMARY_METHOD, new Replication.Primary(shard.id(), node));
+  }
+
+  @Override
   public boolean enableLease(String node) {
+    return tryCallAgent(node, Replication.ENABLE_LEASE_METHOD, shard.id());
+  }
+
+  private boolean tryCallAgent(String node, String method, Object request) {
     var agent = shard.getNode(node).agentAddress().toSocketAddress();
     return client
         .callAsync(
-            agent, Replication.ENABLE_LEASE_METHOD, shard.id(), Empty.class, LEASE_CALL_TIMEOUT)
+            agent, method, request, Empty.class, LEASE_CALL_TIMEOUT)
         .handle((_, failure) -> failure == null)
         .join();
   }

@@ -47,6 +47,12 @@ interface ReplicaSet {
 
   boolean isAgentResponsive(String node);
 
+  /** As {@link #isAgentResponsive}, but false until the agent has first answered this leader. */
+  boolean isAgentKnownToRun(String node);
+
+  /** As {@link #enableLease}, but false if the agent serves another node of the shard. */
+  boolean confirmPrimary(String node);
+
   /** Returns true if the node's agent serves the shard under a read lease. */
   boolean enableLease(String node);
 

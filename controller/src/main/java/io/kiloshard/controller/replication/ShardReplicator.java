@@ -252,7 +252,7 @@ final class ShardReplicator {
     Map<String, NodeStatus> promoted = new TreeMap<>(statuses);
     promoted.values().removeIf(node -> node.inRecovery() || !node.hasShardData());
     for (var node : promoted.entrySet()) {
-      if (replicas.enableLease(node.getKey())) {
+      if (replicas.confirmPrimary(node.getKey())) {
         startTerm(current, node.getKey(), node.getValue(), node.getValue().incarnation());
         return true;
       }
@@ -284,7 +284,7 @@ final class ShardReplicator {
         .max(
             Comparator.<Map.Entry<String, NodeStatus>, Boolean>comparing(
                     node -> node.getKey().equals(preferredPrimary))
-                .thenComparing(node -> replicas.isAgentResponsive(node.getKey()))
+                .thenComparing(node -> replicas.isAgentKnownToRun(node.getKey()))
                 .thenComparing(node -> node.getKey().equals(current.getState().primary()))
                 .thenComparingLong(node -> node.getValue().lsn()))
         .ifPresent(

@@ -122,9 +122,11 @@ final class StandbyManager {
     }
     Map<String, NodeStatus> lagging = new TreeMap<>(statuses);
     lagging.keySet().removeIf(name -> name.equals(primaryName) || required.containsKey(name));
+    ReplicationState state = claim.getState();
     boolean isUnrecorded =
-        claim.getState().servedIncarnation() != primary.incarnation()
-            && replicas.listNodeNames().size() > 1;
+        state.servedIncarnation() == primary.incarnation()
+            ? state.hasUnknownRoles()
+            : replicas.listNodeNames().size() > 1;
     // A primary that its agent refuses to serve may have an old disk, and must overwrite no node.
     if ((lagging.isEmpty() && !isUnrecorded)
         || !primary.descendsFrom(primary.incarnation())

@@ -38,6 +38,7 @@ class FailureDetectionTest {
     simulation.runForMillis(10_000);
     SimulatedNode primary = simulation.nodes.get(simulation.stored.value().primary());
     simulation.nodes.values().forEach(node -> node.agentResponsive = node.equals(primary));
+    simulation.controllers.getFirst().isNewLeader = true;
 
     primary.running = false;
     simulation.runForMillis(2000);
@@ -84,6 +85,35 @@ class FailureDetectionTest {
     simulation.runForMillis(3000);
 
     assertThat(simulation.stored.value().promotable()).containsEntry(name, standby.incarnation);
+  }
+
+  @Test
+  void degradedPrimaryThatServesAfterAForcedStartCanRestartAlone() {
+    simulation.runForMillis(10_000);
+    SimulatedNode primary = simulation.nodes.get(simulation.stored.value().primary());
+    simulation.nodes.values().forEach(node -> node.running = node.equals(primary));
+    simulation.runForMillis(3000);
+    simulation.metadataGeneration++;
+    simulation.controllers.set(0, new SimulatedController(simulation));
+    simulation.runForMillis(1000);
+
+    primary.restartServer();
+    simulation.runForMillis(3000);
+
+    assertThat(primary.served).isTrue();
+  }
+
+  @Test
+  void keepsTheServingPrimaryAfterAForcedStartBesideADeposedOne() {
+    SimulatedNode deposed = isolatePrimary();
+    simulation.runForMillis(5000);
+    String current = simulation.stored.value().primary();
+    simulation.metadataGeneration++;
+    simulation.controllers.set(0, new SimulatedController(simulation));
+
+    simulation.runForMillis(3000);
+
+    assertThat(simulation.stored.value().primary()).isEqualTo(current).isNotEqualTo(deposed.name);
   }
 
   private SimulatedNode isolatePrimary() {

@@ -19,6 +19,9 @@ final class SimulatedController implements ReplicaSet {
 
   final Set<String> unreachableNames = new HashSet<>();
 
+  /** Whether too few pings have been sent for any agent to count as unresponsive. */
+  boolean isNewLeader;
+
   private record ReplayPosition(long sessionId, long lsn) {}
 
   private final Map<String, ReplayPosition> replayPositions = new HashMap<>();
@@ -146,17 +149,26 @@ final class SimulatedController implements ReplicaSet {
 
   @Override
   public boolean isAgentResponsive(String node) {
+    return isNewLeader || isAgentKnownToRun(node);
+  }
+
+  @Override
+  public boolean isAgentKnownToRun(String node) {
     return simulation.nodes.get(node).agentResponsive;
+  }
+
+  @Override
+  public boolean confirmPrimary(String name) {
+    SimulatedNode node = simulation.nodes.get(name);
+    node.leaseEnabled = node.served;
+    return node.served && simulation.nowMillis < node.leaseExpiryMillis;
   }
 
   @Override
   public boolean enableLease(String name) {
     SimulatedNode node = simulation.nodes.get(name);
     node.leaseEnabled = node.served;
-    // Only a record with unknown roles lets a controller ask a deposed primary.
-    return node.served
-        && (!simulation.stored.value().hasUnknownRoles()
-            || simulation.nowMillis < node.leaseExpiryMillis);
+    return node.served;
   }
 
   @Override

@@ -33,6 +33,12 @@ public final class Replication {
   /** Agent method, given a shard ID: succeeds if the shard is served, from now on under a lease. */
   public static final String ENABLE_LEASE_METHOD = "replication.enable_lease";
 
+  /** Agent method, given a {@link Primary}: succeeds if that node is served under a valid lease. */
+  public static final String CONFIRM_PRIMARY_METHOD = "replication.confirm_primary";
+
+  /** One agent can have several nodes of a shard. */
+  public record Primary(int shardId, String nodeName) {}
+
   /** Agent method, given a shard ID: stops admitting work and returns once none is running. */
   public static final String DRAIN_METHOD = "replication.drain";
 

@@ -1,5 +1,7 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.config.ClusterConfig;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -17,13 +19,6 @@ public final class AdvisoryLockCalls {
 
   /** How long nobody can take a lost lock, so that the holder's proxy notices the loss first. */
   public static final long GRACE_MILLIS = 2 * CHECK_INTERVAL_MILLIS;
-
-  /**
-   * For a shard with a standby, whose agent can be replaced without noticing it: a proxy closes the
-   * session this long after it sent the last successful check, and a new primary grants no lock for
-   * as long. The fence of a promotion adds the slack for clocks of different rates.
-   */
-  public static final long LEASE_MILLIS = 3500;
 
   private static final Effects NO_TABLES = new Effects(List.of(), List.of(), Set.of());
 
@@ -52,6 +47,20 @@ public final class AdvisoryLockCalls {
                     ELSE classid::int4 || ',' || objid::int4 END""";
 
   private AdvisoryLockCalls() {}
+
+  /**
+   * For a shard with a standby, whose agent can be replaced without noticing it: a proxy closes the
+   * session this long after it sent the last successful check. That outlasts the release of a slow
+   * standby, for which the agent holds its replies.
+   */
+  public static long computeLeaseMillis(ClusterConfig config) {
+    return Math.max(3500, 2 * config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS) + 2000);
+  }
+
+  /** Returns how long a new runtime grants no lock. It adds 10% to a lease for the clocks' rates. */
+  public static long computeGraceMillis(ClusterConfig config, boolean isReplicated) {
+    return isReplicated ? computeLeaseMillis(config) * 11 / 10 : GRACE_MILLIS;
+  }
 
   /** Returns null unless the arguments of {@code acquisition} are plain decimal numbers. */
   public static @Nullable Lock parseAcquisition(ShardCall acquisition) {

@@ -219,7 +219,7 @@ final class AdvisoryLocks {
       return;
     }
     long remainingMillis =
-        AdvisoryLockCalls.LEASE_MILLIS
+        shardClient.getView().getAdvisoryLeaseMillis()
             - TimeUnit.NANOSECONDS.toMillis(shardClient.getNanos() - lock.confirmedNanos);
     if (remainingMillis <= 0 && hasHomeStandby()) {
       var _ = terminateSession();

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
@@ -45,6 +46,8 @@ public final class ClusterView {
   /** Shorter stalls are common on shared hosts, and must cause no error. */
   final long lostAgentMillis;
 
+  private final long advisoryLeaseMillis;
+
   private volatile RoutingIndex routing;
   private volatile Catalogs catalogs;
   private volatile Restart restart = new Restart(List.of(), 0);
@@ -54,6 +57,7 @@ public final class ClusterView {
     agentLoopCount = config.getInt(Setting.AGENT_EVENT_LOOPS);
     proxyLoopCount = config.getNodes(Role.PROXY).size() * config.getInt(Setting.PROXY_EVENT_LOOPS);
     lostAgentMillis = config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS);
+    advisoryLeaseMillis = AdvisoryLockCalls.computeLeaseMillis(config);
     outageWaitPercent = config.getInt(Setting.FAILOVER_WAIT_PERCENT);
     RoutingTable initialTable = config.createInitialRoutingTable();
     routing = new RoutingIndex(initialTable, agentLoopCount);
@@ -80,6 +84,10 @@ public final class ClusterView {
 
   int getAgentLoopCount() {
     return agentLoopCount;
+  }
+
+  public long getAdvisoryLeaseMillis() {
+    return advisoryLeaseMillis;
   }
 
   public RoutingIndex getRouting() {
