@@ -33,10 +33,12 @@ public record Admission(
     if (access == Access.TRANSACTION_CONTROL) {
       action.run();
     } else if (statement.profile.takesAdvisoryLock && !shard.advisoryLockGrace().isDone()) {
-      statement.runAfter(shard.advisoryLockGrace(), () -> {
-        statement.waitStartNanos = System.nanoTime();
-        admitStatement(inCatalogChange);
-      });
+      statement.runAfter(
+          shard.advisoryLockGrace(),
+          () -> {
+            statement.waitStartNanos = System.nanoTime();
+            admitStatement(inCatalogChange);
+          });
     } else if (inCatalogChange || access.changesCatalog()) {
       shard.runtime().getGate().admitRequest(this, transaction);
     } else {

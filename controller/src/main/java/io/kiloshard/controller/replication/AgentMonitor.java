@@ -36,7 +36,8 @@ final class AgentMonitor {
       client
           .callAsync(
               agent.toSocketAddress(), Replication.PING_METHOD, new Empty(), Empty.class, timeout)
-          .thenRun(() -> {
+          .thenRun(
+              () -> {
                 unansweredCounts.remove(agent);
                 answeredAgents.add(agent);
               });

@@ -217,8 +217,7 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private boolean tryCallAgent(String node, String method, Object request) {
     var agent = shard.getNode(node).agentAddress().toSocketAddress();
     return client
-        .callAsync(
-            agent, method, request, Empty.class, LEASE_CALL_TIMEOUT)
+        .callAsync(agent, method, request, Empty.class, LEASE_CALL_TIMEOUT)
         .handle((_, failure) -> failure == null)
         .join();
   }

@@ -1,7 +1,7 @@
 package io.kiloshard.core.shard;
 
-import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -57,7 +57,9 @@ public final class AdvisoryLockCalls {
     return Math.max(3500, 2 * config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS) + 2000);
   }
 
-  /** Returns how long a new runtime grants no lock. It adds 10% to a lease for the clocks' rates. */
+  /**
+   * Returns how long a new runtime grants no lock. It adds 10% to a lease for the clocks' rates.
+   */
   public static long computeGraceMillis(ClusterConfig config, boolean isReplicated) {
     return isReplicated ? computeLeaseMillis(config) * 11 / 10 : GRACE_MILLIS;
   }
