@@ -11,7 +11,7 @@ The proxy implements these commands itself, and lacked PostgreSQL's checks.
 | DROP INDEX CONCURRENTLY | Refuses a partitioned index |
 | COPY FREEZE | One shard decides, with a COPY FREEZE of no rows. That failed with `25000` until COPY used the unnamed portal |
 | RETURNING beside skipped rows | Each row of VALUES stores its number with `set_config`, and RETURNING reads it. Returning the shard key would not tell two rows of one key apart |
-| A view's whole row | Each reference is cast to the view's type, after the expansion has made the view's columns known |
+| A view's whole row | Each reference is cast to the view's type, after the expansion has made the view's columns known. Under GROUP BY that row, only plain outputs are: adding the columns to the grouping term made ROLLUP wrong (`view_row_grouping_is_wrong`) |
 | A skipped subquery | An expression over its totals is evaluated inside the outer query, and the select list of EXISTS not at all. Shards apply the conditions of HAVING on grouped values. After any other data exception, `RetryInPlaceNode` lets one shard evaluate the whole query over the fetched tables |
 
 **Tests.** `rejected-statements.sql`, `copy-freeze.sql`, `returning-order.sql`, `view-rows.sql`, `skipped-values.sql`, `moved-values.sql`, `ViewsAndWritableWithTest.wholeRowHasTheTypeOfItsView`.

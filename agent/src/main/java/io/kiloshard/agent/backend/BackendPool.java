@@ -1,5 +1,6 @@
 package io.kiloshard.agent.backend;
 
+import java.util.LinkedHashSet;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
@@ -39,6 +40,7 @@ public final class BackendPool {
   private static final int MAX_SHARED_COUNT = 24;
   private static final int MAX_RESERVED_COUNT = 8;
   private static final int MAX_CONCURRENT_CONNECTS = 4;
+  private static final int MAX_EXCLUSIVE_SESSION_COUNT = 10_000;
 
   /** An open backend is how the runtime notices a server restart. */
   private static final int MIN_OPEN_COUNT = 2;
@@ -145,6 +147,9 @@ public final class BackendPool {
   /** The most recently used backend is last. */
   private final List<Backend> idleBackends = new ArrayList<>();
 
+  /** The sessions whose transaction has failed on a function that another session had compiled. */
+  private final LinkedHashSet<Long> exclusiveSessionIds = new LinkedHashSet<>();
+
   private RoutineTypes routineTypes = RoutineTypes.NONE;
   private int connectingCount;
   private long nextGrowthNanos = System.nanoTime();
@@ -189,11 +194,20 @@ public final class BackendPool {
 
   /**
    * Leases a backend for a transaction of session {@code sessionId}, which can change its search
-   * path later. No other session has compiled a function there whose types depend on that path.
+   * path later. While the pool has room, or after {@link #requireOwnFunctions}, no other session has
+   * compiled a function there whose types depend on that path.
    */
   public CompletableFuture<Backend> acquireForSession(
       Purpose purpose, SessionSettings settings, long sessionId) {
     return addWaiter(purpose, settings, sessionId, /* needsUnused= */ false);
+  }
+
+  /** Keeps session {@code sessionId} off other sessions' compiled functions, even in a full pool. */
+  public void requireOwnFunctions(long sessionId) {
+    exclusiveSessionIds.addLast(sessionId);
+    if (exclusiveSessionIds.size() > MAX_EXCLUSIVE_SESSION_COUNT) {
+      exclusiveSessionIds.removeFirst();
+    }
   }
 
   /**
@@ -450,15 +464,17 @@ public final class BackendPool {
     if (!hasPathDependentRoutines()) {
       return findMatchingIndex(waiter, isReport, _ -> true);
     }
-    boolean isTransaction = waiter.sessionId() != NO_SESSION;
+    // A backend for each of many sessions would mean a new backend for most transactions.
+    boolean needsOwnFunctions =
+        waiter.sessionId() != NO_SESSION
+            && (openBackends.size() + connectingCount < maxOpenCount / 2
+                || exclusiveSessionIds.contains(waiter.sessionId()));
     Predicate<Backend> isUsable =
         backend ->
             !backend.hasUsedOtherSearchPath(waiter.settings())
-                && !(isTransaction && backend.hasRecordedOtherSession(waiter.sessionId()));
+                && !(needsOwnFunctions && backend.hasRecordedOtherSession(waiter.sessionId()));
     Predicate<Backend> isPreferred =
-        backend ->
-            isTransaction
-                ? backend.planSettings.hasRecordedSearchPath()
+        backend -> needsOwnFunctions ? backend.planSettings.hasRecordedSearchPath()
                 : backend.planSettings.hasSeveralSessions();
     int index = findMatchingIndex(waiter, isReport, isUsable.and(isPreferred));
     return index >= 0 ? index : findMatchingIndex(waiter, isReport, isUsable);

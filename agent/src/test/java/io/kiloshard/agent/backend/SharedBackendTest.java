@@ -169,6 +169,33 @@ class SharedBackendTest extends AgentFixture {
     assertThat(pids).hasSizeLessThan(2 * sessionIds.length);
   }
 
+  @Test
+  void manySessionsShareBackendsAndFailAtMostOnce() {
+    setParameter("search_path", "coarse");
+    createFunction(
+        "get_pid() RETURNS int", "DECLARE v amount := 0; BEGIN RETURN pg_backend_pid(); END");
+    var pids = new HashSet<String>();
+    for (int index = 0; index < 120; index++) {
+      proxy.queryId = QueryIds.createQueryId(QueryIds.createSessionId(), 1);
+      pids.add(runCallAfterWrite("coarse"));
+    }
+    assertThat(pids).hasSizeLessThan(100);
+
+    proxy.queryId = QueryIds.createQueryId(QueryIds.createSessionId(), 1);
+    assertThat(runCallAfterWrite("fine")).isEqualTo("40001");
+    assertThat(runCallAfterWrite("fine")).isNotEqualTo("40001");
+  }
+
+  private String runCallAfterWrite(String searchPath) {
+    Participation transaction = TestProxy.createTransaction();
+    setParameter("search_path", "coarse");
+    proxy.runWrite(transaction, "SELECT");
+    setParameter("search_path", searchPath);
+    String outcome = runQuery(transaction, "SELECT routines.get_pid()");
+    proxy.runStep(transaction, Step.ROLLBACK);
+    return outcome;
+  }
+
   @ParameterizedTest
   @CsvSource({
     "DECLARE amount int := 0::coarse.amount; BEGIN RETURN amount; END, SELECT routines.get_zero()",

@@ -223,6 +223,7 @@ final class FromBinder {
       return new Namespace(both.relations(), columns, both.isOpaque(), both.sources());
     }
     // The alias hides the joined tables, so its columns restrict none of them.
+    both.sources().forEach(source -> source.isInAliasedJoin = true);
     columns.forEach(column -> column.isReferenced = true);
     List<String> names =
         both.isOpaque() ? List.of() : columns.stream().map(SourceColumn::getName).toList();

@@ -59,6 +59,7 @@ public final class Source {
   @Nullable Block subquery;
   boolean isHome;
   boolean isNullable;
+  boolean isInAliasedJoin;
   boolean isLocked;
   boolean isReadAsWhole;
   boolean isWriteResult;
@@ -158,6 +159,11 @@ public final class Source {
   /** Tests whether an outer join can replace this source's columns by NULL. */
   public boolean isNullable() {
     return isNullable;
+  }
+
+  /** Tests whether the alias of a join hides this source's name from WHERE. */
+  public boolean isInAliasedJoin() {
+    return isInAliasedJoin;
   }
 
   /** Tests whether a locking clause of its block applies to this source. */

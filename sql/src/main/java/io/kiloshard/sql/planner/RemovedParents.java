@@ -34,11 +34,11 @@ final class RemovedParents {
   /**
    * Returns the references that {@code write} can add, and whose parents a later write can remove.
    */
-  static List<Reference> listReferences(Analysis analysis, Block write) {
+  static List<Reference> listReferences(Analysis analysis, Block write, List<Block> laterWrites) {
     Catalog catalog = analysis.catalog();
     Table child = requireNonNull(write.findWrittenTable());
     var references = new LinkedHashSet<Reference>();
-    for (Block later : ForeignKeyOrder.listLaterWrites(analysis, write)) {
+    for (Block later : laterWrites) {
       for (ForeignKey key : ForeignKeyOrder.listKeys(catalog, write, later)) {
         if (key.hasAction()
             && ForeignKeyOrder.addsValues(write, key.columns())

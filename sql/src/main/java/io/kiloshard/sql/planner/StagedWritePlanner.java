@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import java.util.stream.IntStream;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -88,7 +89,7 @@ final class StagedWritePlanner {
       }
       String prefix = splicer.renderSpan(new Span(root.span().start(), entry.span().start())) + ' ';
       if (!(entry.body() instanceof Query)) {
-        splicer.replaceSpan(entry.bodySpan(), addWrite(prefix, entry));
+        splicer.replaceSpan(entry.bodySpan(), addWrite(prefix, entry.body()));
       } else if (isReferenced(analysis, entry)) {
         splicer.replaceSpan(entry.bodySpan(), addQuery(prefix, entry.body()));
       }
@@ -117,8 +118,7 @@ final class StagedWritePlanner {
   }
 
   /** As {@link #addQuery}, for a write. */
-  private String addWrite(String prefix, CommonTable entry) {
-    Statement body = entry.body();
+  private String addWrite(String prefix, Statement body) {
     Block write =
         analysis.writes().stream()
             .filter(block -> block.getStatement().span().equals(body.span()))
@@ -128,9 +128,14 @@ final class StagedWritePlanner {
       return addDeferredDelete(prefix, write);
     }
     List<Block> laterWrites = ForeignKeyOrder.listLaterWrites(analysis, write);
-    // PostgreSQL runs an entry that nothing reads after the later writes.
+    // PostgreSQL runs an entry when it is first read, and otherwise after all the others.
     List<RemovedParents.Reference> references =
-        isResultRead(entry) ? RemovedParents.listReferences(analysis, write) : List.of();
+        RemovedParents.listReferences(
+            analysis,
+            write,
+            laterWrites.stream()
+                .filter(later -> findFirstRead(write) < findFirstRead(later))
+                .toList());
     String qualifier = write.getSources().getFirst().getQualifier();
     List<String> keyItems =
         references.stream()
@@ -158,14 +163,21 @@ final class StagedWritePlanner {
     return rows.formatQuery(visibleCount);
   }
 
-  private boolean isResultRead(CommonTable entry) {
-    return analysis.root().getSubtreeSources().stream()
-        .anyMatch(
-            source ->
-                source.isWriteResult()
-                    && ((FromItem.TableReference) source.getItem())
-                        .names()
-                        .equals(List.of(entry.name())));
+  /** Returns the index of the first source that reads the result of {@code write}, if any. */
+  private int findFirstRead(Block write) {
+    List<List<String>> names =
+        analysis.root().getStatement().with().stream()
+            .filter(entry -> entry.body().span().equals(write.getStatement().span()))
+            .map(entry -> List.of(entry.name()))
+            .toList();
+    List<Source> sources = analysis.root().getSubtreeSources();
+    return IntStream.range(0, sources.size())
+        .filter(
+            index ->
+                sources.get(index).isWriteResult()
+                    && names.contains(((FromItem.TableReference) sources.get(index).getItem()).names()))
+        .findFirst()
+        .orElse(Integer.MAX_VALUE);
   }
 
   private String addDeferredDelete(String prefix, Block write) {

@@ -239,7 +239,15 @@ record StepWriter(
     for (Source source : sources) {
       if (anchor.tables().contains(source)) {
         predicates.addAll(source.getPushedFilters());
-        predicates.add(filterParameter > 0 ? source.formatBucketFilter(filterParameter) : "");
+        if (filterParameter > 0 && source.isInAliasedJoin()) {
+          Span table = source.getItem().span();
+          splicer.insertText(table.start(), "(SELECT * FROM ");
+          splicer.insertText(
+              table.end(),
+              " WHERE %s) AS %s".formatted(source.formatBucketFilter(filterParameter), source.getQualifier()));
+        } else if (filterParameter > 0) {
+          predicates.add(source.formatBucketFilter(filterParameter));
+        }
         predicates.add(operandTable == null || operandTable == source ? "" : "false");
         predicates.add(condition);
       } else if (filterParameter > 0 && source.isDistributed() && anchor.coversSource(source)) {

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.sql.analysis.Term;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -119,17 +120,9 @@ public final class ViewExpander {
         continue;
       }
       String row = SqlText.quoteIdentifier(source.getItem().getVisibleName()) + ".*";
-      for (Block.Grouping grouping : source.getBlock().getGroupings()) {
-        Expression term = grouping.term().expression();
-        if (term != null
-            && source.getRowReferences().contains(term.span())
-            && replacedSpans.add(grouping.span())) {
-          // The cast reads the columns one by one.
-          splicer.replaceSpan(
-              grouping.span(),
-              Stream.concat(Stream.of(row), source.getColumns().stream().map(SourceColumn::getSql))
-                  .collect(joining(", ", "(", ")")));
-        }
+      if (source.getBlock().getGroupings().stream().anyMatch(key -> isWholeRow(key.term(), source))) {
+        restoreGroupedRowType(splicer, source, row, view, replacedSpans);
+        continue;
       }
       for (Span span : source.getRowReferences()) {
         if (replacedSpans.add(span)) {
@@ -141,6 +134,33 @@ public final class ViewExpander {
       }
     }
     return splicer.renderSpan(new Span(0, sql.length()));
+  }
+
+  /**
+   * A direct cast reads the columns, which are not grouped. So the row stays the grouping term, and
+   * only the outputs that are that row get a cast through text.
+   */
+  private static void restoreGroupedRowType(
+      Splicer splicer, Source source, String row, TableName view, Set<Span> replacedSpans) {
+    Block block = source.getBlock();
+    for (Block.Grouping key : block.getGroupings()) {
+      if (isWholeRow(key.term(), source) && replacedSpans.add(key.span())) {
+        splicer.replaceSpan(key.span(), row);
+      }
+    }
+    for (Term output : block.getOutputTerms()) {
+      if (output.expression() instanceof Expression.ColumnReference reference
+          && isWholeRow(output, source)
+          && replacedSpans.add(reference.span())) {
+        splicer.replaceSpan(reference.span(), "(" + row + ")::pg_catalog.text::" + view.toSql());
+      }
+    }
+  }
+
+  private static boolean isWholeRow(Term term, Source source) {
+    return term.expression() instanceof Expression.Star star
+        ? star.qualifier().equals(List.of(source.getItem().getVisibleName()))
+        : term.expression() != null && source.getRowReferences().contains(term.expression().span());
   }
 
   private static void checkExpandable(Source source) {

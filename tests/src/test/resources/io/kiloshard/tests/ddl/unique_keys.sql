@@ -101,3 +101,4 @@ INSERT INTO vouchers VALUES (3, '4'), (4, 'y') ON CONFLICT (id) DO UPDATE SET co
 INSERT INTO vouchers VALUES (5, '2'), (2, 'z') ON CONFLICT (id) DO UPDATE SET code = excluded.code
 INSERT INTO vouchers VALUES (1, 'x'), (2, 'abcd'), (3, '2'), (4, '4') ON CONFLICT (id) DO UPDATE SET code = excluded.code
 SELECT * FROM vouchers ORDER BY 1
+SELECT n FROM (vouchers JOIN (VALUES (1)) v (n) ON code = 'x') AS joined

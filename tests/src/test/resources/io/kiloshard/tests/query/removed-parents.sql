@@ -8,6 +8,8 @@ WITH added AS (INSERT INTO notes AS n SELECT b, 1, 'a' FROM generate_series(1, 5
 WITH added AS (INSERT INTO notes VALUES (1, 1, 'a'), (2, 1, 'b'), (3, NULL, 'c') RETURNING *) DELETE FROM orders WHERE number IN (SELECT number + 1 FROM added)
 -- An entry that nothing reads runs last, so the cascade comes first.
 WITH added AS (INSERT INTO notes VALUES (1, 3, 'd'), (2, 3, 'e'), (3, 3, 'f') RETURNING *) DELETE FROM orders WHERE number = 3
+WITH added AS (INSERT INTO notes VALUES (1, 5, 'd'), (2, 5, 'e'), (3, 5, 'f') RETURNING 1), removed AS (DELETE FROM orders WHERE number = 5 RETURNING 1) SELECT (SELECT count(*) FROM removed), (SELECT count(*) FROM added)
+WITH added AS (INSERT INTO notes VALUES (1, 6, 'd'), (2, 6, 'e'), (3, 6, 'f') RETURNING 1), removed AS (DELETE FROM orders WHERE number = 6 RETURNING 1) SELECT (SELECT count(*) FROM added), (SELECT count(*) FROM removed)
 REFUSED WITH moved AS (UPDATE notes SET number = 4 WHERE number = 1 RETURNING number) DELETE FROM orders WHERE number IN (SELECT number FROM moved)
 WITH moved AS (UPDATE notes SET number = 4 WHERE number = 1 RETURNING 1 AS number) DELETE FROM orders WHERE number IN (SELECT number FROM moved)
 SELECT * FROM notes ORDER BY 1, 2, 3
