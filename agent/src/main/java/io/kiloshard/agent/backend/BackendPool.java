@@ -1,6 +1,5 @@
 package io.kiloshard.agent.backend;
 
-import java.util.LinkedHashSet;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -194,15 +194,17 @@ public final class BackendPool {
 
   /**
    * Leases a backend for a transaction of session {@code sessionId}, which can change its search
-   * path later. While the pool has room, or after {@link #requireOwnFunctions}, no other session has
-   * compiled a function there whose types depend on that path.
+   * path later. While the pool has room, or after {@link #requireOwnFunctions}, no other session
+   * has compiled a function there whose types depend on that path.
    */
   public CompletableFuture<Backend> acquireForSession(
       Purpose purpose, SessionSettings settings, long sessionId) {
     return addWaiter(purpose, settings, sessionId, /* needsUnused= */ false);
   }
 
-  /** Keeps session {@code sessionId} off other sessions' compiled functions, even in a full pool. */
+  /**
+   * Keeps session {@code sessionId} off other sessions' compiled functions, even in a full pool.
+   */
   public void requireOwnFunctions(long sessionId) {
     exclusiveSessionIds.addLast(sessionId);
     if (exclusiveSessionIds.size() > MAX_EXCLUSIVE_SESSION_COUNT) {
@@ -474,7 +476,9 @@ public final class BackendPool {
             !backend.hasUsedOtherSearchPath(waiter.settings())
                 && !(needsOwnFunctions && backend.hasRecordedOtherSession(waiter.sessionId()));
     Predicate<Backend> isPreferred =
-        backend -> needsOwnFunctions ? backend.planSettings.hasRecordedSearchPath()
+        backend ->
+            needsOwnFunctions
+                ? backend.planSettings.hasRecordedSearchPath()
                 : backend.planSettings.hasSeveralSessions();
     int index = findMatchingIndex(waiter, isReport, isUsable.and(isPreferred));
     return index >= 0 ? index : findMatchingIndex(waiter, isReport, isUsable);

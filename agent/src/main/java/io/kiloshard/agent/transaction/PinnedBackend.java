@@ -498,8 +498,8 @@ final class PinnedBackend {
       }
       if (hasInheritedSearchPath && backend.hasUsedOtherSearchPath(settings)) {
         backend.retire();
- shard.pool().requireOwnFunctions(QueryIds.getSessionId(statement.queryId));
- return false;
+        shard.pool().requireOwnFunctions(QueryIds.getSessionId(statement.queryId));
+        return false;
       }
     }
     backend.recordSearchPath(settings, QueryIds.getSessionId(statement.queryId));

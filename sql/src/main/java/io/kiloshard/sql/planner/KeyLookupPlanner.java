@@ -54,7 +54,7 @@ record KeyLookupPlanner(
       Table table = source.getTable();
       if (table != null
           && !source.isNullable()
- && !source.isInAliasedJoin()
+          && !source.isInAliasedJoin()
           && source.getConstraint().equals(BucketConstraint.ALL)) {
         for (GlobalUniqueKey key : table.globalUniqueKeys()) {
           candidates.add(new KeyLookupPlanner(planner, analysis, plain, source, table, key));

@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import java.util.stream.IntStream;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -175,7 +175,8 @@ final class StagedWritePlanner {
         .filter(
             index ->
                 sources.get(index).isWriteResult()
-                    && names.contains(((FromItem.TableReference) sources.get(index).getItem()).names()))
+                    && names.contains(
+                        ((FromItem.TableReference) sources.get(index).getItem()).names()))
         .findFirst()
         .orElse(Integer.MAX_VALUE);
   }

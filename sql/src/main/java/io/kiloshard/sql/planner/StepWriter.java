@@ -244,7 +244,8 @@ record StepWriter(
           splicer.insertText(table.start(), "(SELECT * FROM ");
           splicer.insertText(
               table.end(),
-              " WHERE %s) AS %s".formatted(source.formatBucketFilter(filterParameter), source.getQualifier()));
+              " WHERE %s) AS %s"
+                  .formatted(source.formatBucketFilter(filterParameter), source.getQualifier()));
         } else if (filterParameter > 0) {
           predicates.add(source.formatBucketFilter(filterParameter));
         }

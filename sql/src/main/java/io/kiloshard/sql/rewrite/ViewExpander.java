@@ -1,8 +1,5 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.analysis.Term;
-import static java.util.stream.Collectors.joining;
-
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
@@ -11,7 +8,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Parser;
@@ -27,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
@@ -120,7 +116,8 @@ public final class ViewExpander {
         continue;
       }
       String row = SqlText.quoteIdentifier(source.getItem().getVisibleName()) + ".*";
-      if (source.getBlock().getGroupings().stream().anyMatch(key -> isWholeRow(key.term(), source))) {
+      if (source.getBlock().getGroupings().stream()
+          .anyMatch(key -> isWholeRow(key.term(), source))) {
         restoreGroupedRowType(splicer, source, row, view, replacedSpans);
         continue;
       }

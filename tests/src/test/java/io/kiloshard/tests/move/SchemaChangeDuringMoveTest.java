@@ -319,7 +319,7 @@ class SchemaChangeDuringMoveTest {
             "items WHERE 100 / amount > 1",
             "items WHERE 'a' ~ pattern",
             "items JOIN owners USING (id) WHERE 100 / amount > 1",
-"(items JOIN owners USING (id)) AS joined WHERE amount > 0",
+            "(items JOIN owners USING (id)) AS joined WHERE amount > 0",
             "owners JOIN items USING (id) WHERE 100 / amount > 1",
             "owners LEFT JOIN items ON items.id = owners.id AND 100 / amount > 1",
             "items RIGHT JOIN owners ON items.id = owners.id WHERE 100 / amount > 1",
