@@ -498,6 +498,7 @@ final class PinnedBackend {
       }
       if (hasInheritedSearchPath && backend.hasUsedOtherSearchPath(settings)) {
         backend.retire();
+        shard.pool().requireOwnFunctions(QueryIds.getSessionId(statement.queryId));
         return false;
       }
     }

@@ -1,7 +1,5 @@
 package io.kiloshard.sql.rewrite;
 
-import static java.util.stream.Collectors.joining;
-
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
@@ -10,7 +8,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Parser;
@@ -26,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
@@ -119,17 +116,10 @@ public final class ViewExpander {
         continue;
       }
       String row = SqlText.quoteIdentifier(source.getItem().getVisibleName()) + ".*";
-      for (Block.Grouping grouping : source.getBlock().getGroupings()) {
-        Expression term = grouping.term().expression();
-        if (term != null
-            && source.getRowReferences().contains(term.span())
-            && replacedSpans.add(grouping.span())) {
-          // The cast reads the columns one by one.
-          splicer.replaceSpan(
-              grouping.span(),
-              Stream.concat(Stream.of(row), source.getColumns().stream().map(SourceColumn::getSql))
-                  .collect(joining(", ", "(", ")")));
-        }
+      if (source.getBlock().getGroupings().stream()
+          .anyMatch(key -> isWholeRow(key.term(), source))) {
+        restoreGroupedRowType(splicer, source, row, view, replacedSpans);
+        continue;
       }
       for (Span span : source.getRowReferences()) {
         if (replacedSpans.add(span)) {
@@ -141,6 +131,33 @@ public final class ViewExpander {
       }
     }
     return splicer.renderSpan(new Span(0, sql.length()));
+  }
+
+  /**
+   * A direct cast reads the columns, which are not grouped. So the row stays the grouping term, and
+   * only the outputs that are that row get a cast through text.
+   */
+  private static void restoreGroupedRowType(
+      Splicer splicer, Source source, String row, TableName view, Set<Span> replacedSpans) {
+    Block block = source.getBlock();
+    for (Block.Grouping key : block.getGroupings()) {
+      if (isWholeRow(key.term(), source) && replacedSpans.add(key.span())) {
+        splicer.replaceSpan(key.span(), row);
+      }
+    }
+    for (Term output : block.getOutputTerms()) {
+      if (output.expression() instanceof Expression.ColumnReference reference
+          && isWholeRow(output, source)
+          && replacedSpans.add(reference.span())) {
+        splicer.replaceSpan(reference.span(), "(" + row + ")::pg_catalog.text::" + view.toSql());
+      }
+    }
+  }
+
+  private static boolean isWholeRow(Term term, Source source) {
+    return term.expression() instanceof Expression.Star star
+        ? star.qualifier().equals(List.of(source.getItem().getVisibleName()))
+        : term.expression() != null && source.getRowReferences().contains(term.expression().span());
   }
 
   private static void checkExpandable(Source source) {
