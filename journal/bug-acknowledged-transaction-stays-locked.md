@@ -17,7 +17,7 @@ The rollback takes a commit mark, because a disk without it would commit. An age
 A lost reply to PREPARE now gives `40001` even if that part was prepared.
 
 **Impossible.** A part keeps its locks if the decision shard is lost during its commit, if the proxy or the part's agent is lost together with another shard, or if each remaining part has already answered another shard. The unreachable shard may
-then have committed and shown its rows, or never have prepared, and both look the same from outside. Only a standby removes that wait.
+then have committed and shown its rows, or never have prepared, and both look the same from outside. Only a standby removes that wait. `InterruptedCommitTest.rowsStayInUseWhileTheirDecisionShardIsDown` is expected to fail.
 
 `acknowledged_transfer_stays_locked` cannot pass. It ends as inconclusive, because it blocks `COMMIT PREPARED` on all shards and expects an acknowledgement within 1 s. An agent could store the decision in its own
 directory instead, but the case then restarts a shard together with its agent while the other shard is silent. Such a shard [waits for its witnesses](bug-old-disk-serves.md), with or without a prepared transaction:

@@ -13,5 +13,6 @@ shard.
 **Rejected.** Leaving them to PREPARE keeps PostgreSQL's exact order, but brings back [the waits beside prepared parts](bug-deferred-check-inside-commit.md). Trying the immediate form in a savepoint first would run the triggers twice.
 
 **Difference.** On several shards, those triggers run before checks that were queued earlier, and one that fires another runs it at once. PostgreSQL has no command that fires deferred triggers as COMMIT does.
+`InterleavingTest.deferredCheckPrecedesALaterTriggerOnSeveralShards` is expected to fail.
 
 **Test.** `InterleavingTest.deferredTriggerMayInsertAChildBeforeItsParent`.

@@ -27,6 +27,8 @@ the snapshot, though, and a second model tester got unequal counts from two DELE
 attempt's writes, with queries that `LockCalls` derives from them, and only then takes the cut. It cannot do that for a condition with a user's or volatile function, or after SKIP LOCKED or NOWAIT, whose rows would differ.
 If a query fails, as for a role that may only delete (`retried_delete_needs_update_privilege`), the next attempts do without them. A repeated statement acts like one that arrived after the wait.
 
+**Still open.** PostgreSQL cannot run a write on an earlier snapshot under READ COMMITTED, so `writeAfterWaitingStepKeepsALaterRow` is expected to fail, and so is `writesAfterVolatileWriteOfAlwaysLockedRowFinish`.
+
 **Cost.** A savepoint and its release for such statements in a transaction block, and a cut beside concurrent commits on their tables. Under contention for rows that an early step does not name by a key, they can get `40001`. The flag has a protocol field of its own, because
 agents of the earlier release reject unknown flags.
 

@@ -499,6 +499,25 @@ class InterleavingTest {
     assertThat(tryExecuteSql(holder, "COMMIT")).isEqualTo("success");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-deferred-trigger-fails-commit.md",
+      withExceptions = AssertionError.class)
+  void deferredCheckPrecedesALaterTriggerOnSeveralShards() throws SQLException {
+    executeSql(
+        holder,
+        "CREATE TABLE parents (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        "CREATE TABLE children (id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED) WITH (shard_key = 'id')",
+        "CREATE FUNCTION insert_parent() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO parents (id) VALUES (NEW.id); RETURN NULL; END'",
+        "CREATE CONSTRAINT TRIGGER insert_parent AFTER UPDATE ON savings DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION insert_parent()",
+        "BEGIN",
+        Bank.formatUpdate("accounts", firstKey, 1),
+        "INSERT INTO children VALUES (%d)".formatted(secondKey),
+        Bank.formatUpdate("savings", secondKey, 1));
+
+    assertThat(tryExecuteSql(holder, "COMMIT")).isEqualTo("23503");
+  }
+
   private void assertBothSucceed(String holderSql, Future<String> waiter) throws Exception {
     String outcome = tryExecuteSql(holder, holderSql);
     tryExecuteSql(holder, "COMMIT");

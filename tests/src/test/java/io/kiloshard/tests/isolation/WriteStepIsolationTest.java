@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement sees whole transactions in the steps that follow or contain its writes. */
 class WriteStepIsolationTest {
@@ -152,12 +153,24 @@ class WriteStepIsolationTest {
   @ParameterizedTest
   @ValueSource(strings = {"SELECT", "BEGIN; UPDATE accounts SET visits = 0 WHERE id = -1"})
   void writesAfterWriteOfAlwaysLockedRowFinish(String preamble) throws Exception {
+    checkWritesBesideLockedRow(preamble, "true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-write-step-sees-half-transaction.md",
+      withExceptions = SQLException.class)
+  void writesAfterVolatileWriteOfAlwaysLockedRowFinish() throws Exception {
+    checkWritesBesideLockedRow("SELECT", "random() < 2");
+  }
+
+  private void checkWritesBesideLockedRow(String preamble, String condition) throws Exception {
     String sql =
         """
         WITH taken AS (UPDATE savings SET visits = visits + 1
-                       WHERE id = %1$d AND EXISTS (SELECT FROM accounts WHERE id = %2$d) RETURNING id)
+                       WHERE id = %1$d AND EXISTS (SELECT FROM accounts WHERE id = %2$d) AND %4$s RETURNING id)
         UPDATE accounts SET visits = visits + (SELECT count(*) FROM taken) WHERE id = %3$d"""
-            .formatted(bank.getKey(0), bank.getKey(1), bank.getKey(2));
+            .formatted(bank.getKey(0), bank.getKey(1), bank.getKey(2), condition);
     bank.runBeside(
         connection -> {
           executeSql(
@@ -174,6 +187,28 @@ class WriteStepIsolationTest {
     try (Connection connection = bank.openConnection(0)) {
       assertThat(queryLong(connection, "SELECT sum(visits) FROM savings")).isEqualTo(5);
       assertThat(queryLong(connection, "SELECT sum(visits) FROM accounts")).isEqualTo(5);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-write-step-sees-half-transaction.md",
+      withExceptions = AssertionError.class)
+  void writeAfterWaitingStepKeepsALaterRow() throws Exception {
+    try (Connection holder = bank.openConnection(1)) {
+      executeSql(holder, "BEGIN", Bank.formatUpdate("savings", bank.getKey(0), 1));
+      Future<?> statement =
+          bank.startTask(
+              0,
+              connection ->
+                  executeSql(
+                      connection,
+                      "WITH visit AS (UPDATE savings SET visits = 1 RETURNING id) DELETE FROM accounts WHERE id > (SELECT min(-id) FROM visit) AND visits = 7"));
+      Polling.waitUntil("the statement waits", TestCluster.getShared()::hasLockWaiter);
+      executeSql(holder, "UPDATE accounts SET visits = 7 WHERE id = " + bank.getKey(1), "COMMIT");
+      statement.get();
+
+      assertThat(queryLong(holder, "SELECT count(*) FROM accounts WHERE visits = 7")).isOne();
     }
   }
 

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the proxy's commit coordinator against real agents, and stops it before a chosen step. */
 @Tag(TimeBounds.TAG)
@@ -201,6 +202,23 @@ class InterruptedCommitTest {
     } finally {
       sendStepToAllShards(id, Step.ROLLBACK_PREPARED);
       Sql.executeSql(connection, "DROP TABLE unfenced CASCADE");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-acknowledged-transaction-stays-locked.md",
+      withExceptions = AssertionError.class)
+  void rowsStayInUseWhileTheirDecisionShardIsDown() {
+    var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
+    List<TableName> tables = List.of(new TableName("public", "interrupted"));
+    updateAllShards(id, new Effects(tables, tables, Set.of()));
+    sendStepToAllShards(id, Step.PREPARE);
+    try {
+      assertThat(Sql.tryExecuteSql(connection, "SELECT held FROM interrupted WHERE id = 1"))
+          .isEqualTo("success");
+    } finally {
+      sendStepToAllShards(id, Step.ROLLBACK_PREPARED);
     }
   }
 
