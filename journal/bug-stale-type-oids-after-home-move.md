@@ -10,6 +10,9 @@
 relations (`KnownOids`). Once the shard has left the cluster, the connection is closed before it can mix old and new OIDs. A statement counts as a lookup if it
 names `pg_type` or a relative, returns an `oid`, or declares a user-defined parameter type.
 
+A query that combines system relations with user tables or functions must run on the new home shard, so it closes such a connection too. A model tester showed that
+the first rule for this, any `oid` column in the result, missed some and closed connections for `tableoid`.
+
 **Test.** `UserExpressionMoveTest.connectionsUseTheTypeOidsOfOneHomeShard` and `openConnectionKeepsItsTypeOids`;
 `InterruptedMembershipTest.removalOfTheHomeShardClosesOnlyTheConnectionsThatCouldMisreadAnOid`.
 

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.proxy.session.KnownOids.DefinitionUse;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -33,7 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ public final class ClientStatement {
   private List<String> plannedSearchPath = List.of();
   private boolean looksUpOids;
   private boolean hasUserDefinedType;
+
+  /** Null until a move of bucket 0 makes it relevant. */
+  private @Nullable DefinitionUse definitionUse;
 
   /** The description that the client relies on, or null while a new plan may still change it. */
   private @Nullable Description fixedDescription;
@@ -180,22 +184,18 @@ public final class ClientStatement {
   private CompletableFuture<Result> executePlan(
       PreparedQuery current, Session session, Parameters parameters) {
     recordOids(session);
-    BooleanSupplier readsOnlyDefinitions =
-        () ->
-            !text.runsInProxy()
-                && text.isQuery()
-                && KnownOids.readsOnlyDefinitions(analyzeText(session));
-    session.getGateway().setDefinitionReadTest(readsOnlyDefinitions);
+    KnownOids knownOids = session.getKnownOids();
+    Supplier<DefinitionUse> use = () -> classifyDefinitionUse(session);
+    knownOids.checkDefinitionUse(use);
+    session.getGateway().setDefinitionReadTest(() -> use.get() == DefinitionUse.EXCLUSIVE);
     CompletableFuture<Result> result = current.execute(session, parameters);
-    if (looksUpOids && !isLateBound() && KnownOids.returnsOids(current.getDescription())) {
+    if (looksUpOids) {
       // The execution can follow a redirect to another home shard.
       result =
           result.thenCompose(
               rows ->
                   Results.cleanUpOnFailure(
-                      completedFuture(readsOnlyDefinitions)
-                          .thenAccept(session.getKnownOids()::checkReturnedOids)
-                          .thenApply(_ -> rows),
+                      completedFuture(use).thenAccept(knownOids::checkDefinitionUse).thenApply(_ -> rows),
                       () -> Results.closeAll(List.of(rows))));
     }
     return session.getGateway().hasSingleSnapshot()
@@ -204,6 +204,18 @@ public final class ClientStatement {
             && !text.isDdl()
         ? result.thenCompose(rows -> session.getGateway().takeSnapshot().thenApply(_ -> rows))
         : result;
+  }
+
+  private DefinitionUse classifyDefinitionUse(Session session) {
+    if (definitionUse == null) {
+      definitionUse =
+          text.isQuery()
+              ? KnownOids.classifyQuery(
+                  analyzeText(session),
+                  text.mayLookUpTypes() && KnownOids.returnsOids(requireNonNull(plan).getDescription()))
+              : DefinitionUse.NONE;
+    }
+    return definitionUse;
   }
 
   /** Rejects rows that do not match the description, as after DDL that bypassed the proxies. */
@@ -243,6 +255,7 @@ public final class ClientStatement {
               hasUserDefinedType = description.hasUserDefinedType();
               recordOids(session);
               plan = newPlan;
+              definitionUse = null;
               plannedCatalog = catalog;
               plannedSearchPath = session.getSearchPath();
               return newPlan;

@@ -13,7 +13,7 @@ import io.kiloshard.sql.syntax.Token;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Keeps a connection's OIDs on one shard, since drivers cache what an OID means for the life of a
@@ -24,6 +24,15 @@ import java.util.function.BooleanSupplier;
 final class KnownOids {
   private static final Set<String> LOOKUP_NAMES =
       Set.of("pg_type", "regtype", "to_regtype", "format_type");
+
+  /** How a statement uses system relations and OIDs. */
+  enum DefinitionUse {
+    NONE,
+    /** It needs nothing else from the home bucket, so any member can run it. */
+    EXCLUSIVE,
+    /** It must run on the home shard, with that shard's OIDs. */
+    MIXED
+  }
 
   private enum State {
     UNUSED,
@@ -57,14 +66,22 @@ final class KnownOids {
     return fields != null && fields.stream().anyMatch(field -> field.typeOid() == TypeOids.OID);
   }
 
-  /** Tests for a statement that needs the home bucket only for what every member has. */
-  static boolean readsOnlyDefinitions(Analysis analysis) {
-    return !analysis.hasFeature(Analysis.Feature.WRITES_HOME)
+  /** Classifies a query. {@code returnsTypeOids} tells whether it converts a type to its OID. */
+  static DefinitionUse classifyQuery(Analysis analysis, boolean returnsTypeOids) {
+    List<Source> relations =
+        analysis.root().getSubtreeSources().stream()
+            .filter(source -> source.getItem() instanceof FromItem.TableReference)
+            .filter(source -> source.getSubquery() == null)
+            .toList();
+    if (!analysis.hasFeature(Analysis.Feature.WRITES_HOME)
         && !analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
         && !analysis.sql().toLowerCase(Locale.ROOT).contains("last_value")
-        && analysis.root().getSubtreeSources().stream()
-            .filter(source -> source.getItem() instanceof FromItem.TableReference)
-            .allMatch(source -> source.getSubquery() != null || holdsDefinitions(source));
+        && relations.stream().allMatch(KnownOids::holdsDefinitions)) {
+      return DefinitionUse.EXCLUSIVE;
+    }
+    return returnsTypeOids || relations.stream().anyMatch(KnownOids::holdsDefinitions)
+        ? DefinitionUse.MIXED
+        : DefinitionUse.NONE;
   }
 
   private static boolean holdsDefinitions(Source source) {
@@ -114,11 +131,8 @@ final class KnownOids {
     closeIf(descriptions == State.OUTDATED);
   }
 
-  /**
-   * Must precede rows with OIDs, which only a read of definitions takes from a former home shard.
-   */
-  void checkReturnedOids(BooleanSupplier readsOnlyDefinitions) {
-    closeIf(!usesHomeShard() && !readsOnlyDefinitions.getAsBoolean());
+  void checkDefinitionUse(Supplier<DefinitionUse> use) {
+    closeIf(!usesHomeShard() && lookups == State.CURRENT && use.get() == DefinitionUse.MIXED);
   }
 
   private void closeIf(boolean mixesOids) {

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.move;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -507,6 +508,11 @@ class UserExpressionMoveTest {
     for (String source : List.of("people_id_seq", "pg_sequences WHERE schemaname = 'm'")) {
       assertThat(Sql.queryRows(connection, "SELECT * FROM " + source).getFirst()).contains("50");
     }
+    Sql.executeSql(connection, "SELECT tableoid FROM people", "INSERT INTO people DEFAULT VALUES RETURNING tableoid");
+    assertThatThrownBy(() -> Sql.executeSql(connection, "SELECT typname FROM pg_type, people WHERE oid = " + typeOid))
+        .hasMessageContaining("has changed the OIDs");
+    connection.close();
+    connection = cluster.openConnection();
   }
 
   private void createTypeWithDifferentOids() throws SQLException {
