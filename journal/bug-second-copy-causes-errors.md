@@ -15,5 +15,5 @@ functions in each shard's database. Tables that are joined within buckets had no
 shards that a rolling upgrade has not reached, and PostgreSQL searches for a `LANGUAGE internal` function by name at each execution. A filtered scan now hashes
 every row that it visits, also in joined tables.
 
-A statement on one bucket has no filter. Its comparison of the key costs one operator, so only a condition of one operator that is written before it, in a scan
-without an index, can still see another key's outdated row.
+**Still open.** A statement on one bucket has no filter. Its comparison of the key costs one operator, so another condition of one operator, in a scan without an
+index, can still fail on another key's outdated row. `evaluatesNoConditionOfOneBucketOnOutdatedRows` is expected to fail.

@@ -21,4 +21,4 @@ the first rule for this, any `oid` column in the result, missed some and closed 
 their parameter types wrongly. A connection that keeps a former home shard needs it to be up, and its pipelines run one statement at a time.
 
 No fix exists for an application that keeps OIDs beyond a connection: the number is all that it sends, and PostgreSQL lets a type's OID be chosen only in
-binary upgrade mode. A dump and restore of one PostgreSQL has the same effect.
+binary upgrade mode. A dump and restore of one PostgreSQL has the same effect. `newConnectionGetsTheEarlierTypeOids` is expected to fail.

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.move;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -367,6 +368,26 @@ class SchemaChangeDuringMoveTest {
 
       Sql.executeSql(connection, "SET lock_timeout = '10s'", "DELETE FROM kinds WHERE id = 1");
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-second-copy-causes-errors.md", withExceptions = AssertionError.class)
+  void evaluatesNoConditionOfOneBucketOnOutdatedRows() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int, pattern text) WITH (shard_key = 'id')",
+        "INSERT INTO items SELECT n, '(' FROM " + MOVING_KEYS);
+    // Buckets 2 and 3 stay on the shards 0 and 1.
+    long key =
+        Sql.queryLong(
+            connection,
+            "SELECT min(n) FROM generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = ?",
+            2 + sourceIndex);
+    moveUntilCleanup();
+    Sql.executeSql(connection, "DELETE FROM items");
+
+    assertThat(Sql.tryExecuteSql(connection, "SELECT FROM items WHERE 'a' ~ pattern AND id = " + key))
+        .isEqualTo("success");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.move;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -513,6 +514,21 @@ class UserExpressionMoveTest {
         .hasMessageContaining("has changed the OIDs");
     connection.close();
     connection = cluster.openConnection();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-stale-type-oids-after-home-move.md", withExceptions = AssertionError.class)
+  void newConnectionGetsTheEarlierTypeOids() throws Exception {
+    createTypeWithDifferentOids();
+    String query = "SELECT 'm.mood'::regtype::oid";
+    String typeOid = Sql.queryString(connection, query);
+    finishMove(startMove());
+    // The proxy follows the redirect.
+    Sql.executeSql(connection, "CREATE TABLE items (id int)", "SELECT FROM items");
+
+    try (Connection later = cluster.openConnection()) {
+      assertThat(Sql.queryString(later, query)).isEqualTo(typeOid);
+    }
   }
 
   private void createTypeWithDifferentOids() throws SQLException {
