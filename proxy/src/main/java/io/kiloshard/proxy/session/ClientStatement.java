@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.session.KnownOids.DefinitionUse;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -22,6 +21,7 @@ import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.RoutedStatement;
+import io.kiloshard.proxy.session.KnownOids.DefinitionUse;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
@@ -34,8 +34,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,7 +195,9 @@ public final class ClientStatement {
           result.thenCompose(
               rows ->
                   Results.cleanUpOnFailure(
-                      completedFuture(use).thenAccept(knownOids::checkDefinitionUse).thenApply(_ -> rows),
+                      completedFuture(use)
+                          .thenAccept(knownOids::checkDefinitionUse)
+                          .thenApply(_ -> rows),
                       () -> Results.closeAll(List.of(rows))));
     }
     return session.getGateway().hasSingleSnapshot()
@@ -212,7 +214,8 @@ public final class ClientStatement {
           text.isQuery()
               ? KnownOids.classifyQuery(
                   analyzeText(session),
-                  text.mayLookUpTypes() && KnownOids.returnsOids(requireNonNull(plan).getDescription()))
+                  text.mayLookUpTypes()
+                      && KnownOids.returnsOids(requireNonNull(plan).getDescription()))
               : DefinitionUse.NONE;
     }
     return definitionUse;

@@ -1,6 +1,5 @@
 package io.kiloshard.tests.move;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * DDL while a shard has rows of bucket 0 without owning it. Tables are copied and cleaned in the
@@ -371,7 +371,9 @@ class SchemaChangeDuringMoveTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-second-copy-causes-errors.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-second-copy-causes-errors.md",
+      withExceptions = AssertionError.class)
   void evaluatesNoConditionOfOneBucketOnOutdatedRows() throws SQLException {
     Sql.executeSql(
         connection,
@@ -386,7 +388,8 @@ class SchemaChangeDuringMoveTest {
     moveUntilCleanup();
     Sql.executeSql(connection, "DELETE FROM items");
 
-    assertThat(Sql.tryExecuteSql(connection, "SELECT FROM items WHERE 'a' ~ pattern AND id = " + key))
+    assertThat(
+            Sql.tryExecuteSql(connection, "SELECT FROM items WHERE 'a' ~ pattern AND id = " + key))
         .isEqualTo("success");
   }
 

@@ -1,8 +1,7 @@
 package io.kiloshard.tests.move;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.jdbc.PgResultSet;
 import org.postgresql.util.PGobject;
 
@@ -509,15 +509,23 @@ class UserExpressionMoveTest {
     for (String source : List.of("people_id_seq", "pg_sequences WHERE schemaname = 'm'")) {
       assertThat(Sql.queryRows(connection, "SELECT * FROM " + source).getFirst()).contains("50");
     }
-    Sql.executeSql(connection, "SELECT tableoid FROM people", "INSERT INTO people DEFAULT VALUES RETURNING tableoid");
-    assertThatThrownBy(() -> Sql.executeSql(connection, "SELECT typname FROM pg_type, people WHERE oid = " + typeOid))
+    Sql.executeSql(
+        connection,
+        "SELECT tableoid FROM people",
+        "INSERT INTO people DEFAULT VALUES RETURNING tableoid");
+    assertThatThrownBy(
+            () ->
+                Sql.executeSql(
+                    connection, "SELECT typname FROM pg_type, people WHERE oid = " + typeOid))
         .hasMessageContaining("has changed the OIDs");
     connection.close();
     connection = cluster.openConnection();
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-stale-type-oids-after-home-move.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-stale-type-oids-after-home-move.md",
+      withExceptions = AssertionError.class)
   void newConnectionGetsTheEarlierTypeOids() throws Exception {
     createTypeWithDifferentOids();
     String query = "SELECT 'm.mood'::regtype::oid";
