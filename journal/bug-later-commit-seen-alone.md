@@ -50,5 +50,6 @@ Any other query of all buckets of a table with steady writes now reads a cut, su
 ## Limits
 
 - A write cannot import a snapshot, so a statement that reads for over 250 ms and then writes could be exact only by holding all commits on its tables for that long.
+  `InterleavingTest.slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne` is expected to fail.
 - Two commits that overlap in time have no order, so two readers can each see a different one alone. REPEATABLE READ has the same limit.
 - After a repeated statement has given up its cut to wait for a row, its later steps are not checked for order. Each further attempt could wait again, and end with `40001`.

@@ -128,6 +128,51 @@ class InterleavingTest {
     }
   }
 
+  /** Two locks stop the second step of the first attempt, and that of the second. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-later-commit-seen-alone.md",
+      withExceptions = AssertionError.class)
+  void slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+    String query =
+        "SELECT (SELECT balance FROM savings WHERE id = %d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %d)"
+            .formatted(firstKey, secondKey);
+    String lock = "BEGIN; LOCK " + holder.getSchema() + ".savings";
+    queryLong(rival, query);
+    executeSql(rival, "BEGIN", Bank.formatUpdate("accounts", firstKey, 0));
+    Thread.sleep(1000);
+    try (Connection first = cluster.openShardConnection("shard-1");
+        Connection second = cluster.openShardConnection("shard-1")) {
+      executeSql(first, lock);
+      var read = new FutureTask<>(() -> queryLong(rival, query));
+      Thread.startVirtualThread(read);
+      Polling.waitUntil("the first attempt waits", cluster::hasLockWaiter);
+      Thread.sleep(300);
+      var secondLock = new FutureTask<>(() -> tryExecuteSql(second, lock));
+      Thread.startVirtualThread(secondLock);
+      Polling.waitUntil(
+          "the second lock waits",
+          () ->
+              queryLong(
+                      first,
+                      "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'")
+                  > 0);
+      for (Connection shard : List.of(first, second)) {
+        executeSql(
+            holder,
+            Bank.formatUpdate("savings", firstKey, 1),
+            Bank.formatUpdate("accounts", secondKey, 1));
+        executeSql(shard, "COMMIT");
+        if (shard.equals(first)) {
+          secondLock.get();
+          Polling.waitUntil("the second attempt waits", cluster::hasLockWaiter);
+        }
+      }
+
+      assertThat(read.get()).isZero();
+    }
+  }
+
   /** The first step lasts longer than a cut can hold commits. */
   @Test
   void writeAfterASlowReadEndsBesideSteadyInserts() throws Exception {
