@@ -40,4 +40,4 @@ uses a backend of its own as before. The deadlock detector finds the holders on 
 Moving a lock to the shared backend after a wait was rejected, because the next waiter would get it in between. Prepared transactions would outlive a restart.
 
 - **Test.** `LostAdvisoryLockTest`.
-- **Limit.** 1,600 locks by default. Waiting requests, and locks that were granted after a wait, still share 46 backends.
+- **Limit.** 1,600 locks by default. Waiting requests, and locks that were granted after a wait, still share 46 backends (`LostAdvisoryLockTest.moreRequestsThanBackendsCanWait`).

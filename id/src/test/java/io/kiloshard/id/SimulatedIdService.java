@@ -25,6 +25,9 @@ final class SimulatedIdService {
   long wallClockErrorMillis;
   long highWaterMark;
 
+  /** The last holder that has stopped cleanly, as the local disk records it. */
+  long stoppedToken = -1;
+
   /** How many versions a read lags behind. */
   int readLag;
 
@@ -116,7 +119,7 @@ final class SimulatedIdService {
 
     @Override
     public boolean hasStopped(long token) {
-      return false;
+      return token == stoppedToken;
     }
 
     @Override

@@ -87,6 +87,25 @@ class SuccessionSimulationTest {
     assertThat(successor.fence.isOpen()).isTrue();
   }
 
+  @Test
+  void cleanStopSparesOnlyTheNextHolderTheWait() {
+    ServerProcess stopped = simulation.startIssuingProcess();
+    simulation.processes.remove(stopped);
+    simulation.service.stoppedToken = stopped.leaser.getHolder().token();
+    ServerProcess second = simulation.startProcess();
+    second.unreachableWitnesses.add(WITNESS_ADDRESSES.getFirst());
+    simulation.runSeconds(1);
+    assertThat(second.fence.isOpen()).isTrue();
+
+    simulation.withoutMetadata.add(second);
+    ServerProcess third = simulation.startProcess();
+    third.unreachableWitnesses.add(WITNESS_ADDRESSES.getLast());
+    simulation.runSeconds(60);
+
+    assertThat(second.fence.isOpen()).isTrue();
+    assertThat(third.fence.isOpen()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void rebootedServerNeedsItsDiskOrItsWitnessesOrAnOperator(boolean hasDisk) {

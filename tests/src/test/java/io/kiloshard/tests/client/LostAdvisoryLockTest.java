@@ -1,5 +1,8 @@
 package io.kiloshard.tests.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +87,40 @@ class LostAdvisoryLockTest {
       assertThat(List.of(firstWait.get(), secondWait.get()))
           .containsExactlyInAnyOrder("", SqlState.DEADLOCK_DETECTED);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-advisory-lock-two-holders.md",
+      withExceptions = RejectedExecutionException.class)
+  void moreRequestsThanBackendsCanWait() throws Exception {
+    var connections = new ArrayList<Connection>();
+    var waits = new ArrayList<Future<String>>();
+    try (Connection holder = TestCluster.getShared().openConnection()) {
+      Sql.executeSql(holder, "SELECT pg_advisory_lock(918276)");
+      for (int index = 0; index < 60; index++) {
+        connections.add(TestCluster.getShared().openConnection());
+        waits.add(startLock(connections.getLast(), "918276"));
+      }
+      // A request waits for a backend for 5 s.
+      long startNanos = System.nanoTime();
+      Polling.waitUntil(
+          "a request has failed, or all have waited for 30 s",
+          () ->
+              waits.stream().anyMatch(Future::isDone)
+                  || System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(30));
+    }
+    var sqlStates = new ArrayList<String>();
+    for (Future<String> wait : waits) {
+      sqlStates.add(wait.get());
+    }
+    for (Connection connection : connections) {
+      connection.close();
+    }
+    if (sqlStates.contains("53300")) {
+      throw new RejectedExecutionException("a waiting request got 53300");
+    }
+    assertThat(sqlStates).containsOnly("");
   }
 
   /** Takes a lock and then releases all. The result is the SQLSTATE of a failure, or empty. */

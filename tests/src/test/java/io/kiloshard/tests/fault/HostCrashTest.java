@@ -147,12 +147,25 @@ class HostCrashTest {
     eraseOtherWitnesses();
     OldDisks.restoreDisk(cluster, "shard-0", oldCopy);
     startAgentsAndProxy();
-    cluster.waitUntilReady();
+    String agentName = cluster.getConfig().getNode("shard-0").agent();
+    Polling.waitUntil(
+        "the disk is served or refused", () -> cluster.isReady(agentName) || isStale("shard-0"));
 
+    boolean isRefused = isStale("shard-0");
+    if (isRefused) {
+      cluster.runCommand("node", "accept-data-loss", "shard-0");
+    }
+    cluster.waitUntilReady();
     try (Connection connection = cluster.openConnection()) {
-      if (queryLong(connection, BALANCE + ACCOUNT_IDS[0]) != -1) {
+      if (!isRefused && queryLong(connection, BALANCE + ACCOUNT_IDS[0]) != -1) {
         throw new OldDiskServedException();
       }
+    }
+  }
+
+  private static boolean isStale(String nodeName) throws SQLException {
+    try (Connection shard = cluster.openShardConnection(nodeName)) {
+      return queryString(shard, "SELECT stale FROM kiloshard.shard").equals("t");
     }
   }
 
