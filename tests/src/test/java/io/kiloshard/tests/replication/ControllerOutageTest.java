@@ -15,7 +15,12 @@ class ControllerOutageTest {
   @Test
   void commitsAfterTheLossOfAStandbyWhileNoControllerRuns() throws Exception {
     try (TestCluster cluster =
-            TestCluster.builder().withShards(1).withAgents(1).withStandbys(1).withProxies(1).start();
+            TestCluster.builder()
+                .withShards(1)
+                .withAgents(1)
+                .withStandbys(1)
+                .withProxies(1)
+                .start();
         Connection primary = cluster.openShardConnection("shard-0")) {
       waitUntil(
           "the standby is promotable",
