@@ -35,7 +35,7 @@ record SourceTable(
     boolean hasIdentity) {
 
   /** Both names are qualified. */
-  record BaseType(String name, String equalityOperator) {}
+  record BaseType(String name, String equalityOperator, boolean isOfDomain) {}
 
   private static final String LIST_SQL =
       """
@@ -54,7 +54,7 @@ record SourceTable(
                       coalesce(array_agg('t.' || quote_ident(attname) || CASE WHEN typoutput = 'xml_out'::regproc THEN '::text'
                                               WHEN atttypid = 'xml[]'::regtype THEN '::text[]' ELSE '' END
                                          ORDER BY attnum), '{}'),
-                      coalesce(array_agg(ARRAY[attname::text, base.name, base.equality]) FILTER (WHERE base.name IS NOT NULL), '{}')
+                      coalesce(array_agg(ARRAY[attname::text, base.name, base.equality, y.typtype::text]) FILTER (WHERE base.name IS NOT NULL), '{}')
                  FROM pg_attribute JOIN pg_type y ON y.oid = atttypid LEFT JOIN LATERAL (
                         WITH RECURSIVE types (id) AS (VALUES (atttypid) UNION ALL SELECT typbasetype FROM types JOIN pg_type ON oid = id)
                         SELECT format('%s.%I', b.typnamespace::regnamespace, b.typname), format('OPERATOR(%s.=)', oprnamespace::regnamespace)
@@ -105,6 +105,13 @@ record SourceTable(
         .formatted(SqlText.quoteIdentifier(columnName), type.name, type.equalityOperator, literals);
   }
 
+  /** A proxy routes by a plain list. A domain over an enum has no operator without the cast. */
+  String formatClusterMembership(String columnName, String literals) {
+    BaseType type = Objects.requireNonNull(searchableColumns.get(columnName));
+    return "t.%s%s IN (%s)"
+        .formatted(SqlText.quoteIdentifier(columnName), type.isOfDomain ? "::" + type.name : "", literals);
+  }
+
   String formatValues() {
     return String.join(", ", values);
   }
@@ -124,7 +131,7 @@ record SourceTable(
     return Stream.of((Object[]) row.getArray(columnNumber).getArray())
         .map(String[].class::cast)
         .collect(
-            Collectors.toMap(fields -> fields[0], fields -> new BaseType(fields[1], fields[2])));
+            Collectors.toMap(fields -> fields[0], fields -> new BaseType(fields[1], fields[2], fields[3].equals("d"))));
   }
 
   private static List<String> readStrings(ResultSet row, int columnNumber) throws SQLException {

@@ -502,6 +502,21 @@ class ImportSafetyTest {
   }
 
   @Test
+  void followsRowsThatADomainOverAnEnumIdentifies() throws Exception {
+    executeSql(
+        source,
+        "CREATE TYPE parcel_phase AS ENUM ('sent')",
+        "CREATE DOMAIN parcel_state AS parcel_phase",
+        "CREATE TABLE parcels (state parcel_state)",
+        "ALTER TABLE parcels REPLICA IDENTITY FULL");
+    runImport("start");
+    executeSql(source, "INSERT INTO parcels VALUES ('sent')");
+    runImport("cutover");
+
+    assertThat(queryString(target, "TABLE parcels")).isEqualTo("sent");
+  }
+
+  @Test
   void startsAgainAfterAnAbort() throws Exception {
     executeSql(source, "CREATE SCHEMA sales", "CREATE TABLE sales.leads (id int PRIMARY KEY)");
     runImport("start");
