@@ -129,7 +129,8 @@ final class ChangeFollower implements AutoCloseable {
       SourceTable table = entry.getKey();
       ChangedRows rows = entry.getValue();
       TargetCluster.executeScript(
-          current.writer, "DELETE " + table.formatSelection(rows.formatCondition(table::formatClusterMembership)));
+          current.writer,
+          "DELETE " + table.formatSelection(rows.formatCondition(table::formatClusterMembership)));
       TableCopier.copyRows(
           current.reader, current.writer, table, rows.formatCondition(table::formatMembership));
     }

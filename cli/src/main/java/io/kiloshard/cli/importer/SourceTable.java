@@ -109,7 +109,8 @@ record SourceTable(
   String formatClusterMembership(String columnName, String literals) {
     BaseType type = Objects.requireNonNull(searchableColumns.get(columnName));
     return "t.%s%s IN (%s)"
-        .formatted(SqlText.quoteIdentifier(columnName), type.isOfDomain ? "::" + type.name : "", literals);
+        .formatted(
+            SqlText.quoteIdentifier(columnName), type.isOfDomain ? "::" + type.name : "", literals);
   }
 
   String formatValues() {
@@ -131,7 +132,9 @@ record SourceTable(
     return Stream.of((Object[]) row.getArray(columnNumber).getArray())
         .map(String[].class::cast)
         .collect(
-            Collectors.toMap(fields -> fields[0], fields -> new BaseType(fields[1], fields[2], fields[3].equals("d"))));
+            Collectors.toMap(
+                fields -> fields[0],
+                fields -> new BaseType(fields[1], fields[2], fields[3].equals("d"))));
   }
 
   private static List<String> readStrings(ResultSet row, int columnNumber) throws SQLException {
