@@ -15,4 +15,4 @@ Found by a model tester: `held_cursor_sees_later_writes`, `cursor_function_misse
 ## Still open
 
 On several buckets the rows are still read ahead, from backends that may hold an exported snapshot, and those cannot see the transaction's later writes. Only functions that read reference tables can run there.
-`OpenDifferencesTest.cursorFunctionSeesALaterWrite` shows it. A streaming cursor also still blocks other sessions' DDL, and its own session's beyond 32 MiB.
+`OpenDifferencesTest.cursorFunctionSeesALaterWrite` shows it. A streaming cursor also still blocks other sessions' DDL, and its own session's beyond 32 MiB (`heldCursorBlocksNoOtherSession`).

@@ -8,8 +8,8 @@ Found by model testers: `truncated_unique_key_always_gets_40001`, `reference_wri
 | ON CONFLICT always got `40001` for `'abcd '` in a unique `varchar(4)` | The proxy claimed the text before its assignment cut the space | A shard computes such a key | `unique_keys.sql` |
 | Under REPEATABLE READ, a reference write after SAVEPOINT got `0A000` | Its internal lock was taken for a client's, if its effects were unknown | The write scope tells them apart | `cursor-effects.sql` |
 | A long INSERT got `23514` from a CHECK on a total that a trigger recomputes | The total was that of the first part | `0A000` with a hint, as for other triggers | `divided-inserts.sql` |
-| `$1 IS NULL` or `to_json($1)` failed if the client declared a user-defined type | The type's OID differs between shards, so it was left to inference | The parameter gets a cast by name unless its context is known to give the type | `ConstrainedValuesTest` |
+| `$1 IS NULL` or `to_json($1)` failed if the client declared a user-defined type | The type's OID differs between shards, so it was left to inference | The parameter gets a cast by name before IS NULL, or once planning has failed without one. Casting more of them broke prepared statements after a change of `search_path` (`prepared_parameter_loses_type`) | `ConstrainedValuesTest` |
 
-**Cost.** Such a parameter needs one more round trip when its statement is prepared.
+**Cost.** Such a parameter needs one more round trip when its statement is prepared. In a transaction that has written, the failed first attempt aborts the transaction, so `pg_typeof($1)` still gets `42P18` there. A cast avoids it.
 
-**Limit.** The upsert can still succeed if the table has a trigger, or an earlier row has the holder's shard key. The stored keys are unique either way.
+**Limit.** The upsert can still succeed if the table has a trigger, or an earlier row has the holder's shard key. The stored keys are unique either way. `OpenDifferencesTest` shows it.

@@ -25,7 +25,7 @@ A model tester then found that it still refused an upsert under a trigger that t
 `Recomputations` now recognizes the first, and the DELETE runs last where that removes the dependency.
 
 The same tester found a reference write inside WITH refused because a later function read the table. The home shard now runs such a query whole, and returns the changed rows after the query's own.
-Elsewhere, a STABLE function of literals and parameters is called before the first write. A VOLATILE one sees the rows written so far, which no order of stages reproduces.
+Elsewhere, a STABLE function of literals and parameters is called before the first write, even from a CASE branch that is never taken, so its error fails the statement (`OpenDifferencesTest`). Such a statement got `0A000` before; a refusal of CASE would fail the calls without an error too. A VOLATILE one sees the rows written so far, which no order of stages reproduces.
 
 **Cost.** An INSERT into a sharded table needs IDs and routing from the proxy, so it cannot join the other clauses. If it depends on them for one shard key, the MERGE gets `0A000`.
 

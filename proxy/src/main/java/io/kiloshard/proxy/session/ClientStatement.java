@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
 public final class ClientStatement {
+  /** Indeterminate type, type mismatch, undefined function and ambiguous function. */
+  private static final Set<String> TYPE_RESOLUTION_ERRORS = Set.of("42P18", "42804", "42883", "42725");
+
   private final StatementText text;
   private final int[] declaredTypes;
   private @Nullable PreparedQuery plan;
@@ -284,8 +288,8 @@ public final class ClientStatement {
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
         : loadUnusedTypeNames(session)
             .thenCompose(_ -> castDeclaredTypes(session, this::needsOwnType))
-            .thenCompose(_ -> planQuery(session, parameterTypes))
-            .thenCompose(query -> restoreDeclaredTypes(session, query))
+            .thenCompose(_ -> planOrCastDeclaredTypes(session, parameterTypes))
+.thenCompose(query -> restoreDeclaredTypes(session, query))
             .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session));
   }
 
@@ -321,6 +325,25 @@ public final class ClientStatement {
         .thenCompose(
             hasNewCasts ->
                 hasNewCasts ? planQuery(session, declaredTypes) : completedFuture(query));
+  }
+
+  /**
+   * A cast fails once its type has another name or has left the search path, so a parameter gets one
+   * only if the statement is invalid without it.
+   */
+  private CompletableFuture<PreparedQuery> planOrCastDeclaredTypes(Session session, int[] parameterTypes) {
+    return planQuery(session, parameterTypes)
+        .exceptionallyCompose(
+            failure ->
+                !TYPE_RESOLUTION_ERRORS.contains(SqlException.from(failure).getSqlState())
+                    ? CompletableFuture.failedFuture(failure)
+                    : castDeclaredTypes(session, _ -> true)
+                        .thenCompose(
+                            hasNewCasts ->
+                                hasNewCasts
+                                    ? planQuery(session, parameterTypes)
+                                    : CompletableFuture.failedFuture(failure))
+                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure)));
   }
 
   /** Tests for a parameter whose type a shard may be unable to infer, as in {@code $1 IS NULL}. */

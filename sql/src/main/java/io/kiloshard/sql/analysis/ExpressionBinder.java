@@ -122,8 +122,8 @@ final class ExpressionBinder {
     int referenceCount = block.references.size();
     int outerReferenceCount = block.outerReferenceCount;
     bindExpressions(call.getChildren(), scope);
-    for (Expression argument : call.arguments()) {
-      if (argument instanceof Expression.Star star && !star.qualifier().isEmpty()) {
+    for (Expression argument : call.getChildren()) {
+ if (argument instanceof Expression.Star star && !star.qualifier().isEmpty()) {
         addRowReference(star.span(), star.qualifier(), scope);
       }
     }

@@ -64,28 +64,12 @@ public final class ParameterCasts {
     }
   }
 
-  /**
-   * Tests whether some use of {@code $number} may give it no type, as in {@code $1 IS NULL}. Only
-   * the usual comparisons, casts and entries of VALUES count as giving one.
-   */
+  /** Tests whether the first use of {@code $number} is a test for NULL, which gives it no type. */
   public static boolean lacksTypeContext(String sql, int number) {
-    List<Token> tokens = Lexer.tokenize(sql);
-    boolean isInsert = tokens.getFirst().is("insert");
-    int depth = 0;
-    for (int index = 1; index < tokens.size() - 1; index++) {
-      Token token = tokens.get(index);
-      Token previous = tokens.get(index - 1);
-      Token next = tokens.get(index + 1);
-      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
-      boolean isCell =
-          isInsert
-              && depth == 1
-              && (previous.is("(") || previous.is(","))
-              && (next.is(")") || next.is(","));
-      if (token.kind() == TokenKind.PARAMETER
-          && token.value().equals(Integer.toString(number))
-          && !(isCell || previous.is("=") || next.is("::"))) {
-        return true;
+    for (var cursor = new TokenCursor(sql); !cursor.isAtEnd(); ) {
+      Token token = cursor.next();
+      if (token.kind() == TokenKind.PARAMETER && token.value().equals(Integer.toString(number))) {
+        return cursor.isAt("is", "null") || cursor.isAt("is", "not", "null");
       }
     }
     return false;

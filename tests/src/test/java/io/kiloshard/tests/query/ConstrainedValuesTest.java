@@ -70,6 +70,24 @@ class ConstrainedValuesTest {
   }
 
   @Test
+  void inferredTypeNeedsNoName() throws SQLException {
+    var color = new PGobject();
+    color.setType("color");
+    color.setValue("blue");
+    String sql = "SELECT count(*) FROM constrained_values.items WHERE  coalesce(NULL::constrained_values.color, ?) IS NOT NULL";
+    // The driver reuses a prepared statement from its fifth execution on.
+    for (int count = 0; count < 6; count++) {
+      schema.assertSameRows(sql, color);
+    }
+    schema.executeOnBoth("SELECT set_config('search_path', 'public', false)");
+    try {
+      schema.assertSameRows(sql, color);
+    } finally {
+      schema.executeOnBoth("SET search_path = constrained_values");
+    }
+  }
+
+  @Test
   void unusedParameterKeepsItsType() throws SQLException, IOException {
     schema.executeOnBoth(
         "PREPARE unused(required, int, color) AS SELECT count(*) FROM items WHERE id < $2");

@@ -6,6 +6,7 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
@@ -20,6 +21,8 @@ import org.postgresql.util.PSQLException;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class OpenDifferencesTest {
   private static final String JOURNAL = "journal/bug-lenient-statements.md";
+  private static final String CURSOR_JOURNAL = "journal/bug-cursor-calls-function-at-wrong-time.md";
+  private static final String SMALL_DIFFERENCES_JOURNAL = "journal/bug-small-client-differences.md";
 
   private final MirroredSchema schema =
       new MirroredSchema(TestCluster.getShared(), "open_differences");
@@ -58,7 +61,7 @@ class OpenDifferencesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-cursor-calls-function-at-wrong-time.md",
+      value = CURSOR_JOURNAL,
       withExceptions = AssertionError.class)
   void cursorFunctionSeesALaterWrite() throws SQLException {
     schema.executeOnBoth(
@@ -85,5 +88,56 @@ class OpenDifferencesTest {
     Connection connection = schema.getClusterConnection();
     assertThat(Sql.queryLong(connection, "SELECT kiloshard.next_id('7')") % Buckets.COUNT)
         .isEqualTo(Buckets.hashInteger(7));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-split-writes.md", withExceptions = PSQLException.class)
+  void skippedCallRaisesNoErrorBesideAWrite() throws SQLException {
+    schema.executeOnBoth(
+        "CREATE FUNCTION get_share(bigint) RETURNS int LANGUAGE sql STABLE AS 'SELECT 100 / amount FROM orders WHERE buyer_id = $1'");
+    schema.assertSameRows(
+        "WITH raised AS (UPDATE orders SET amount = 1 RETURNING amount) SELECT CASE WHEN count(*) = 0 THEN get_share(5) END FROM raised");
+  }
+
+  @Test
+  @ExpectedToFail(value = SMALL_DIFFERENCES_JOURNAL, withExceptions = AssertionError.class)
+  void upsertRejectsAKeyThatALaterRowFrees() throws SQLException, IOException {
+    schema.executeOnBoth(
+        "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
+        "CREATE TRIGGER suppress BEFORE UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+        "INSERT INTO codes SELECT n, n FROM generate_series(1, 40) n");
+    // Only a pair of rows on different shards has no local index that checks it.
+    schema.assertSameOutcome(
+        "the number of accepted upserts",
+        connection -> {
+          int acceptedCount = 0;
+          for (int id = 1; id < 40; id += 2) {
+            Sql.executeSql(connection, "SAVEPOINT attempt");
+            String outcome =
+                Sql.tryExecuteSql(
+                    connection,
+                    "INSERT INTO codes VALUES (%1$d, %2$d), (%2$d, -%2$d) ON CONFLICT (id) DO UPDATE SET code = excluded.code"
+                        .formatted(id, id + 1));
+            acceptedCount += outcome.equals("success") ? 1 : 0;
+            Sql.executeSql(connection, "ROLLBACK TO attempt");
+          }
+          return acceptedCount;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(value = CURSOR_JOURNAL, withExceptions = AssertionError.class)
+  void heldCursorBlocksNoOtherSession() throws SQLException {
+    Connection connection = schema.getClusterConnection();
+    Sql.executeSql(
+        connection,
+        "ROLLBACK",
+        "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 2000) FROM orders, generate_series(1, 2000)");
+    try (Connection other = TestCluster.getShared().openConnection()) {
+      Sql.executeSql(other, "BEGIN", "SET LOCAL lock_timeout = '100ms'");
+      assertThat(Sql.tryExecuteSql(other, "LOCK open_differences.orders")).isEqualTo("success");
+    } finally {
+      Sql.executeSql(connection, "CLOSE held");
+    }
   }
 }

@@ -29,3 +29,4 @@ SELECT (SELECT o::orders) FROM orders o WHERE buyer_id = 1
 SELECT v, v.buyer_id, count(*) FROM all_orders v GROUP BY ROLLUP (v, v.buyer_id) ORDER BY 1, 2
 SELECT to_json(v)::text, count(*) FROM all_orders v GROUP BY v.* ORDER BY 1
 SELECT v, to_json(v)::text FROM all_orders v GROUP BY 1 ORDER BY v
+SELECT json_agg(DISTINCT v.* ORDER BY v.*)::text FROM all_orders v
