@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * DDL while a shard has rows of bucket 0 without owning it. Tables are copied and cleaned in the
@@ -368,6 +369,29 @@ class SchemaChangeDuringMoveTest {
 
       Sql.executeSql(connection, "SET lock_timeout = '10s'", "DELETE FROM kinds WHERE id = 1");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-second-copy-causes-errors.md",
+      withExceptions = AssertionError.class)
+  void evaluatesNoConditionOfOneBucketOnOutdatedRows() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int, pattern text) WITH (shard_key = 'id')",
+        "INSERT INTO items SELECT n, '(' FROM " + MOVING_KEYS);
+    // Buckets 2 and 3 stay on the shards 0 and 1.
+    long key =
+        Sql.queryLong(
+            connection,
+            "SELECT min(n) FROM generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = ?",
+            2 + sourceIndex);
+    moveUntilCleanup();
+    Sql.executeSql(connection, "DELETE FROM items");
+
+    assertThat(
+            Sql.tryExecuteSql(connection, "SELECT FROM items WHERE 'a' ~ pattern AND id = " + key))
+        .isEqualTo("success");
   }
 
   @Test
