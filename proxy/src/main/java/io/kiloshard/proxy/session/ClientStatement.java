@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -33,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
 public final class ClientStatement {
   /** Indeterminate type, type mismatch, undefined function and ambiguous function. */
-  private static final Set<String> TYPE_RESOLUTION_ERRORS = Set.of("42P18", "42804", "42883", "42725");
+  private static final Set<String> TYPE_RESOLUTION_ERRORS =
+      Set.of("42P18", "42804", "42883", "42725");
 
   private final StatementText text;
   private final int[] declaredTypes;
@@ -305,7 +306,7 @@ public final class ClientStatement {
         : loadUnusedTypeNames(session)
             .thenCompose(_ -> castDeclaredTypes(session, this::needsOwnType))
             .thenCompose(_ -> planOrCastDeclaredTypes(session, parameterTypes))
-.thenCompose(query -> restoreDeclaredTypes(session, query))
+            .thenCompose(query -> restoreDeclaredTypes(session, query))
             .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session));
   }
 
@@ -344,10 +345,11 @@ public final class ClientStatement {
   }
 
   /**
-   * A cast fails once its type has another name or has left the search path, so a parameter gets one
-   * only if the statement is invalid without it.
+   * A cast fails once its type has another name or has left the search path, so a parameter gets
+   * one only if the statement is invalid without it.
    */
-  private CompletableFuture<PreparedQuery> planOrCastDeclaredTypes(Session session, int[] parameterTypes) {
+  private CompletableFuture<PreparedQuery> planOrCastDeclaredTypes(
+      Session session, int[] parameterTypes) {
     return planQuery(session, parameterTypes)
         .exceptionallyCompose(
             failure ->

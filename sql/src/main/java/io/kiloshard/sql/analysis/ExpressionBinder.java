@@ -123,7 +123,7 @@ final class ExpressionBinder {
     int outerReferenceCount = block.outerReferenceCount;
     bindExpressions(call.getChildren(), scope);
     for (Expression argument : call.getChildren()) {
- if (argument instanceof Expression.Star star && !star.qualifier().isEmpty()) {
+      if (argument instanceof Expression.Star star && !star.qualifier().isEmpty()) {
         addRowReference(star.span(), star.qualifier(), scope);
       }
     }

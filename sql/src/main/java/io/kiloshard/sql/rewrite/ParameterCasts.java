@@ -7,7 +7,6 @@ import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
-import java.util.List;
 import java.util.Map;
 
 /** Declares parameter types by name, because a user-defined type has another OID on each shard. */

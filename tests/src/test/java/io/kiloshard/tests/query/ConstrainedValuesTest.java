@@ -74,7 +74,8 @@ class ConstrainedValuesTest {
     var color = new PGobject();
     color.setType("color");
     color.setValue("blue");
-    String sql = "SELECT count(*) FROM constrained_values.items WHERE  coalesce(NULL::constrained_values.color, ?) IS NOT NULL";
+    String sql =
+        "SELECT count(*) FROM constrained_values.items WHERE  coalesce(NULL::constrained_values.color, ?) IS NOT NULL";
     // The driver reuses a prepared statement from its fifth execution on.
     for (int count = 0; count < 6; count++) {
       schema.assertSameRows(sql, color);

@@ -60,9 +60,7 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = CURSOR_JOURNAL,
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = CURSOR_JOURNAL, withExceptions = AssertionError.class)
   void cursorFunctionSeesALaterWrite() throws SQLException {
     schema.executeOnBoth(
         "DECLARE rates CURSOR FOR SELECT get_open_rate() FROM orders",
