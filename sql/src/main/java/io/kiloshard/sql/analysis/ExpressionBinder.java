@@ -122,7 +122,7 @@ final class ExpressionBinder {
     int referenceCount = block.references.size();
     int outerReferenceCount = block.outerReferenceCount;
     bindExpressions(call.getChildren(), scope);
-    for (Expression argument : call.arguments()) {
+    for (Expression argument : call.getChildren()) {
       if (argument instanceof Expression.Star star && !star.qualifier().isEmpty()) {
         addRowReference(star.span(), star.qualifier(), scope);
       }
