@@ -15,3 +15,7 @@ A load test then showed a second form: a removal committed between the steps of 
 **Test.** `InterruptedMembershipTest.joinFailsNoRunningUpdateOfAPartitionedTable` and `referenceWriteInATransactionOutlastsARemoval`.
 
 **Attempts and costs.** Locking the reference tables in a removal was rejected: the removal of a lost shard would wait for the prepared transactions that only it can end.
+
+**Still open.** A reference write whose lock waits for a join gets the same retryable `40001`, if its transaction has already used the first member. The agent aborts
+the transaction, although it could answer "not executed" for a lock; that change was not tried. `referenceWriteInATransactionWaitsForAJoin` is expected to fail. Its
+first version passed, because the statement had no cached plan and waited in its description, which is repeated.

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.move;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -222,6 +224,37 @@ class InterruptedMembershipTest {
     }
     try (Connection later = cluster.openConnection()) {
       Sql.executeSql(later, lookup, value);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-join-fails-running-write.md", withExceptions = AssertionFailedError.class)
+  void referenceWriteInATransactionWaitsForAJoin() throws Exception {
+    Sql.executeSql(connection, "CREATE TABLE visits (id int)");
+    try (Connection writer = cluster.openConnection();
+        Connection shard = cluster.openShardConnection("shard-0")) {
+      // With a cached plan, the write waits in its lock instead of its description.
+      Sql.executeSql(writer, "INSERT INTO rates DEFAULT VALUES");
+      // The join then waits at its last step, with the reference tables locked.
+      Sql.executeSql(shard, "BEGIN", "LOCK kiloshard.catalog IN SHARE MODE");
+      Sql.executeSql(writer, "BEGIN", "INSERT INTO visits VALUES (1)");
+      var addition = startCommand("shard", "add", "--no-rebalance");
+      waitForLockWaiters(1);
+      var write =
+          CompletableFuture.supplyAsync(
+              () -> Sql.tryExecuteSql(writer, "INSERT INTO rates DEFAULT VALUES"),
+              Thread::startVirtualThread);
+      waitForLockWaiters(2);
+      Sql.executeSql(shard, "COMMIT");
+      String outcome = write.join();
+      Sql.executeSql(writer, "COMMIT");
+      addition.join();
+
+      assertThat(outcome).isEqualTo("success");
+      List<List<String>> counts = cluster.queryShards("SELECT count(*) FROM rates");
+      assertThat(counts).hasSize(2).containsOnly(counts.getFirst());
+    } finally {
+      cluster.runCommand("shard", "remove", "shard-1");
     }
   }
 
