@@ -1,7 +1,5 @@
 package io.kiloshard.tests.move;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import org.postgresql.util.PGobject;
 
 /** Each test adds shard-1 to a cluster of one shard, and removes it. */
@@ -228,7 +228,9 @@ class InterruptedMembershipTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-join-fails-running-write.md", withExceptions = AssertionFailedError.class)
+  @ExpectedToFail(
+      value = "journal/bug-join-fails-running-write.md",
+      withExceptions = AssertionFailedError.class)
   void referenceWriteInATransactionWaitsForAJoin() throws Exception {
     Sql.executeSql(connection, "CREATE TABLE visits (id int)");
     try (Connection writer = cluster.openConnection();
