@@ -110,20 +110,28 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A transaction that a cutover had aborted read on without its writes](bug-aborted-transaction-reads-on.md)
 - [`accept-data-loss` left wrong owners, or could never finish](bug-accept-data-loss-incomplete.md)
 - [An acknowledged transaction stayed locked on a healthy shard](bug-acknowledged-transaction-stays-locked.md)
+- [An agent stayed blocked for two hours after its PostgreSQL host was reset](bug-activation-hangs-after-host-reset.md)
 - [A session-level advisory lock had two holders, or was lost needlessly](bug-advisory-lock-two-holders.md)
+- [A join with an alias failed while a bucket moved](bug-aliased-join-fails-during-move.md)
 - [A client could change the claim tables](bug-application-user-truncates-claims.md)
 - [An attached shard kept its old time zone](bug-attached-shard-keeps-old-time-zone.md)
 - [A cancelled escrow UPDATE kept its locks](bug-cancelled-escrow-update.md)
 - [A cancelled move kept its replication slot](bug-cancelled-move-keeps-slot.md)
+- [A cascade into a table with a global index restarted its move](bug-cascade-restarts-move-of-global-index.md)
 - [A moved row stayed on its source after it changed partitions](bug-cleaner-misses-row-that-changes-partition.md)
 - [A cold start under load rejects statements (K21, K22, K23, K33)](bug-cold-start-rejects-statements.md)
 - [Combined reads mixed the rows of their executions](bug-combined-read-mixes-rows.md)
 - [Commands reused or lost the nodes of a local cluster](bug-commands-reuse-or-lose-nodes.md)
+- [Valid statements with rows or `json` columns failed](bug-composite-values-fail.md)
+- [Some configured defaults did not apply](bug-configured-defaults-ignored.md)
 - [Moves and joins evaluated a table's expressions again](bug-copies-evaluate-expressions-again.md)
 - [COPY stored NULL for a default, and wrong intervals](bug-copy-changes-values.md)
 - [COPY beside a large statement left its connection hanging](bug-copy-hangs-beside-large-statement.md)
+- [Moves and joins indexed rows with another schema's function](bug-copy-indexes-with-other-function.md)
+- [A cursor called its functions, and kept its locks, at other times than PostgreSQL](bug-cursor-calls-function-at-wrong-time.md)
 - [A locking cursor did not wait for escrow reservations](bug-cursor-locks-reserved-row.md)
 - [Cursors had the wrong snapshot, savepoint or settings](bug-cursor-state.md)
+- [The victim of a deadlock lost its savepoint](bug-deadlock-victim-loses-savepoint.md)
 - [Deadlocks that one PostgreSQL does not have (K25)](bug-deadlocks-without-cycle.md)
 - [Deferred checks ran when other parts were already prepared](bug-deferred-check-inside-commit.md)
 - [A deferred trigger's writes fail a cross-shard COMMIT](bug-deferred-trigger-fails-commit.md)
@@ -132,9 +140,13 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A domain's sequence default made all later DDL fail](bug-domain-default-stops-ddl.md)
 - [A restored dump granted more, and replaced sequences by global IDs](bug-dump-restores-other-privileges-and-ids.md)
 - [An election compared WAL positions of different terms](bug-election-ignores-history.md)
+- [An election left a shard down](bug-election-leaves-shard-down.md)
+- [A table that was hash-partitioned by an enum stopped every move](bug-enum-hash-partitions-stop-moves.md)
 - [An escrow change was applied after the transaction's own DDL](bug-escrow-after-own-ddl.md)
 - [A write on several shards of an escrow table stalls commits](bug-escrow-scatter-stalls-commits.md)
 - [Fences delayed statements on other rows](bug-fence-too-wide.md)
+- [After `metadata force-start`, an older node served](bug-forced-start-elects-old-node.md)
+- [A table of another schema made a function unusable](bug-function-checked-against-other-schema.md)
 - [A function ran in the bucket of the wrong argument](bug-function-key-argument.md)
 - [After a move, a running query's function found no rows](bug-function-reads-deleted-rows.md)
 - [A global index lost rows, or its feed stopped](bug-global-index-loses-rows.md)
@@ -142,13 +154,19 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [One ID server's IDs decreased across a replacement](bug-id-order-after-replacement.md)
 - [Identity values decreased within one INSERT](bug-identity-values-decrease.md)
 - [`import abort` dropped the cluster's own columns](bug-import-abort-drops-existing-columns.md)
+- [An import changed generated values without notice](bug-import-changes-generated-values.md)
+- [`import cutover` succeeded on a cluster that was restored to before it](bug-import-cutover-after-restore.md)
 - [A cutover deadlocked with TRUNCATE on the source](bug-import-cutover-deadlocks-with-truncate.md)
 - [A cutover missed a late schema change](bug-import-cutover-misses-late-schema-change.md)
 - [An import made restricted tables readable (K19)](bug-import-drops-privileges.md)
+- [An import could not follow a table with a domain over an enum](bug-import-enum-domain.md)
 - [A failed cutover left the source read-only](bug-import-failed-cutover-blocks-source.md)
+- [An import failed on an index whose function relies on the search path](bug-import-index-search-path.md)
 - [An import lost non-ASCII keys of a LATIN1 source](bug-import-latin1-source.md)
+- [An import called the overloads of the source's clients](bug-import-resolves-client-names.md)
 - [A sequence started again at 1 after an import](bug-import-shared-sequence-restarts.md)
 - [`skip` omitted tables of other schemas](bug-import-skip-omits-other-schema.md)
+- [Skipping a table also dropped other objects of that name](bug-import-skips-namesakes.md)
 - [`import start` was refused after `import abort`](bug-import-start-fails-after-abort.md)
 - [A repeated `import start` copied rows twice](bug-import-start-repeated-copies-rows-twice.md)
 - [Changes to a wide table stopped an import for good](bug-import-stuck-after-wide-changes.md)
@@ -157,8 +175,10 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [An INSERT or COPY showed its parts](bug-insert-in-parts.md)
 - [An interrupted `shard add-standby` stopped the primary, or could not be repeated](bug-interrupted-add-standby.md)
 - [A join delayed reference writes by 5 s](bug-join-delays-reference-writes.md)
+- [A change of members failed a running write](bug-join-fails-running-write.md)
 - [A joining shard got another schema, or none](bug-join-replays-another-schema.md)
-- [A statement sees a later commit and misses an earlier one (K3)](bug-later-commit-seen-alone.md)
+- [One large message made other sessions' statements fail](bug-large-message-refuses-others.md)
+- [A statement saw a later commit and missed an earlier one (K3)](bug-later-commit-seen-alone.md)
 - [The later of two INSERTs of a global key can win (K13)](bug-later-insert-wins.md)
 - [Statements that PostgreSQL rejects succeeded](bug-lenient-statements.md)
 - [LIMIT … FOR UPDATE skipped a row whose key changed](bug-limited-lock-skips-row.md)
@@ -166,18 +186,28 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [`locale set` left a global index stale, and changed xml values](bug-locale-set-changes-answers.md)
 - [`locale set` ran users' functions as the superuser (K17)](bug-locale-set-runs-functions-as-superuser.md)
 - [A REPEATABLE READ lookup missed the transaction's own row](bug-lookup-misses-own-row.md)
-- [A lost standby stops its shard while no controller runs](bug-lost-standby-without-controller.md)
+- [A lost standby stopped its shard while no controller ran](bug-lost-standby-without-controller.md)
 - [A move's checksums had two gaps (K16)](bug-move-checksum-gaps.md)
+- [A deadlock through a move's backend was never detected](bug-move-hides-deadlock.md)
 - [Users' functions ran as the superuser](bug-move-runs-function-as-superuser.md)
 - [Values changed on their way between shards](bug-moved-values.md)
+- [Leads on old disks and attached servers](bug-old-disk-leads.md)
 - [An old disk served because its witnesses were late or behind](bug-old-disk-serves.md)
 - [An outer join lost its unmatched rows](bug-outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bug-overload-outlasts-slow-shard.md)
 - [A query with several statements reported 25P02 for a valid one](bug-pipeline-reports-wrong-error.md)
 - [A primary had a promotable standby and no read lease](bug-primary-without-lease.md)
+- [`locale set` failed with internal TLS, under root](bug-private-file-owner-race.md)
+- [Pruning deleted the archive of a live shard](bug-prune-deletes-joining-shard.md)
+- [COPY into a reference table locked the whole table](bug-reference-copy-locks-table.md)
+- [A reference write got 40001 beside unrelated DDL](bug-reference-write-fails-beside-ddl.md)
 - [A reference write registered too few buckets](bug-reference-write-registers-one-bucket.md)
 - [`shard remove` left DDL, transactions or backups stuck](bug-removal-overlaps-joins-and-transactions.md)
+- [`shard remove` erased a shard that ZooKeeper had lost](bug-remove-deletes-unlisted-shard.md)
+- [A statement's new child row was deleted with its parent](bug-removed-parent-cascades.md)
+- [`accept-data-loss` left rows on the wrong shard](bug-repair-keeps-misplaced-rows.md)
 - [REPEATABLE READ could never reuse a global key in a savepoint](bug-repeatable-read-key-reuse-never-commits.md)
+- [Without root, reports starved and restarted their shard (K23)](bug-report-priority-without-root.md)
 - [A rolling restart failed statements on a busy host (T5)](bug-restart-fails-statements.md)
 - [`restart` ended ZooKeeper's quorum](bug-restart-loses-metadata-quorum.md)
 - [A point from before `locale set` did not start](bug-restore-before-locale-set.md)
@@ -185,17 +215,23 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A restore took a stale point after a clock correction](bug-restore-takes-stale-point.md)
 - [Wide rows and held cursors crashed the proxy](bug-results-exhaust-proxy-memory.md)
 - [Rewriting a statement changed its outcome](bug-rewritten-statement-differs.md)
+- [ROLLBACK TO undid writes from before its savepoint](bug-savepoint-index-shift.md)
 - [Savepoints and locks differed from PostgreSQL's](bug-savepoint-locks.md)
 - [A moving bucket's second copy causes errors](bug-second-copy-causes-errors.md)
 - [A sequence repeated a value after a crash](bug-sequence-value-repeats.md)
-- [A SERIALIZABLE transaction takes its snapshot late (open)](bug-serializable-snapshot-is-late.md)
+- [A SERIALIZABLE transaction took its snapshot late](bug-serializable-snapshot-is-late.md)
 - [Stored values depended on the wrong settings](bug-settings-change-stored-values.md)
 - [A shared backend kept another client's state](bug-shared-backend-state.md)
 - [A silent shard held statements forever, or failed reads that did not need it](bug-silent-shard-waits.md)
+- [A write after a slow read of the same busy table never ends (open)](bug-slow-read-before-write-never-ends.md)
+- [Five statements got another outcome than in PostgreSQL](bug-small-client-differences.md)
+- [DDL on one shard missed the rows after its transaction's snapshot](bug-snapshot-ddl-misses-rows.md)
 - [MERGE and writes inside WITH showed their steps](bug-split-writes.md)
 - [Clients decoded the wrong types after bucket 0 had moved](bug-stale-type-oids-after-home-move.md)
 - [Any server with a standby's name acknowledged commits for it](bug-standby-name-acknowledges.md)
 - [A statement was repeated, or reported as not applied, after it had had an effect](bug-statement-repeated-after-effect.md)
+- [EXECUTE and 'today' needed the home shard](bug-statements-need-home-shard.md)
+- [A crash during a transaction with over 64 subtransactions stops writes for 11 to 18 s](bug-subtransactions-delay-recovery.md)
 - [The supervisor lost track of nodes, or never restarted one](bug-supervisor-loses-nodes.md)
 - [A switchover failed REPEATABLE READ transactions](bug-switchover-fails-repeatable-read.md)
 - [Two switchovers without a write marked a healthy shard as stale](bug-switchover-refuses-healthy-shard.md)
@@ -210,6 +246,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Waiting statements blocked moves](bug-waiting-statements-block-moves.md)
 - [A move's warm-up executed writes](bug-warm-up-executes-writes.md)
 - [Tests that were weakened or did not run (T1 to T4)](bug-weakened-tests.md)
+- [A WITH query ran again for each row](bug-with-query-runs-for-each-row.md)
 - [A waiting write changes rows that were committed after it began (K6)](bug-write-changes-later-rows.md)
 - [A write shared a commit although it ran triggers or deferred checks](bug-write-shares-commit-through-cascade.md)
 - [A statement that wrote or locked saw half a transaction](bug-write-step-sees-half-transaction.md)

@@ -5,8 +5,13 @@
 **Symptom.** After `down` and `up` at 70% of the peak rate, over 600,000 statements got `53300` in 40 s. `shard add` at 83% gave errors too. Slow pages on a
 global index and slow TLS logins were each seen once, on many machines.
 
-**Cause.** Not established. The errors begin after 9 s, which fits the end of `ConcurrencyLimiter`'s warm-up. The case's control also fails on a busy host.
+**Cause.** After the fix of K20, the case gave 9 errors on an idle host, between its 10th and 16th second, while the backlog was draining. A run that printed
+the messages showed `OverloadDetector` in the backend pool, whose 3 s of grace began while the agent was still compiling. `ConcurrencyLimiter` had the same
+mistake: a backlog from the first 10,000 statements was judged as a warm one as soon as they had passed.
 
-**Fix.** None yet. It needs an idle host, first to see whether the fix of K20 has changed it.
+**Fix.** The agent's grace period begins once its JIT compilers are no longer busy. The proxy tolerates a backlog that began cold for 30 s.
 
-**Test.** None: no deterministic form is known.
+**Cost.** A real overload of a cold process is shed later. The limit of 5 s in a queue still applies.
+
+**Test.** `OverloadDetectorTest.gracePeriodBeginsWhenCompilationEnds` and `ConcurrencyLimiterTest.letsTheBacklogOfAColdStartDrain` use simulated time. The case itself needs
+an idle host, and is not part of CI.

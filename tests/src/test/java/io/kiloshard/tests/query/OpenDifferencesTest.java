@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.util.PGobject;
 import org.postgresql.util.PSQLException;
 
 /** The known differences from one PostgreSQL. Each test fails until its difference is removed. */
@@ -121,6 +122,25 @@ class OpenDifferencesTest {
           }
           return acceptedCount;
         });
+  }
+
+  @Test
+  @ExpectedToFail(value = SMALL_DIFFERENCES_JOURNAL, withExceptions = PSQLException.class)
+  void referenceWriteMayBeInParentheses() throws SQLException {
+    schema.assertSameRows(
+        "(WITH raised AS (UPDATE open_rates SET rate = 2 RETURNING rate) SELECT rate FROM raised)");
+  }
+
+  @Test
+  @ExpectedToFail(value = SMALL_DIFFERENCES_JOURNAL, withExceptions = AssertionError.class)
+  void polymorphicArgumentHasItsDeclaredTypeAfterAWrite() throws SQLException, IOException {
+    var value = new PGobject();
+    value.setType("open_rates");
+    value.setValue("(1,1)");
+    schema.executeOnBoth("UPDATE orders SET amount = 0");
+    schema.assertSameOutcome(
+        "the parameter's type",
+        connection -> Sql.queryString(connection, "SELECT pg_typeof(?)::text", value));
   }
 
   @Test
