@@ -21,7 +21,8 @@ So each reply has the age of the newest commit that it can have seen, measured f
 The new fields are optional. While an agent or a proxy of 593509b0 is involved, its statements are validated as before.
 
 **Tests.** `InterleavingTest.statementSeesNoLaterCommitWithoutTheEarlierOne`, and `queryShowsNoCommitWithoutTheEarlierOnes` in `PageCacheTest` and `SharedPageCacheTest`.
-The earlier test wrote one row directly on a shard, which no agent can observe.
+The earlier test wrote one row directly on a shard, which no agent can observe. A covering index has no case, since its page queries no shard that a lock could stop.
+The cases with two steps on one table passed before the fix too.
 
 ## Cost
 

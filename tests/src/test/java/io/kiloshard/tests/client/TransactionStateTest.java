@@ -95,7 +95,7 @@ class TransactionStateTest {
   @Test
   void sortedLockingPortalReturnsNoError() {
     assertThat(readPortalAfterUpdate("SELECT price FROM state_seats ORDER BY id FOR UPDATE"))
-        .noneMatch(message -> message.contains("0A000"));
+        .allMatch(message -> message.startsWith("D "));
   }
 
   @Test

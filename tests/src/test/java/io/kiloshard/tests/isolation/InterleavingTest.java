@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TimeBounds;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +105,7 @@ class InterleavingTest {
           """
           accounts | SELECT sum(a.balance * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM accounts a JOIN savings USING (id)
           savings  | SELECT (SELECT balance FROM savings WHERE id = %1$d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %2$d)
+          accounts | SELECT (SELECT balance FROM accounts WHERE id = %1$d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %2$d)
           accounts | WITH changed AS (UPDATE savings s SET visits = a.balance FROM accounts a WHERE a.id = s.id RETURNING s.id, s.visits) SELECT sum(visits * CASE id WHEN %1$d THEN 1 ELSE -1 END) FROM changed
           """)
   void statementSeesNoLaterCommitWithoutTheEarlierOne(String firstTable, String template)
@@ -185,6 +188,31 @@ class InterleavingTest {
       withExceptions = SQLException.class)
   void writeAfterASlowReadOfItsOwnTableEndsBesideSteadyInserts() throws Exception {
     updateAfterASlowRead("accounts", 14);
+  }
+
+  /** A cut for the statement would hold the inserts for 5 s. */
+  @Test
+  @Tag(TimeBounds.TAG)
+  void insertsDoNotWaitForAWriteAfterASlowRead() throws Exception {
+    var lastKey = new AtomicInteger(100_000);
+    executeSql(holder, "SET statement_timeout = '11s'");
+    bank.runBeside(
+        connection -> {
+          long startNanos = System.nanoTime();
+          executeSql(
+              connection, "INSERT INTO accounts VALUES (" + lastKey.incrementAndGet() + ", 0)");
+          assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+              .isLessThan(Duration.ofMillis(4500));
+          Thread.sleep(10);
+        },
+        1,
+        _ ->
+            assertThat(
+                    tryExecuteSql(
+                        holder,
+                        "UPDATE accounts SET visits = (SELECT count(pg_sleep(5.5)) FROM accounts WHERE id = %d) WHERE id < 100000"
+                            .formatted(firstKey)))
+                .isIn("success", "57014"));
   }
 
   private void updateAfterASlowRead(String readTable, int timeoutSeconds) throws Exception {

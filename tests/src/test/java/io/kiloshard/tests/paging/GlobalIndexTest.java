@@ -340,6 +340,7 @@ class GlobalIndexTest {
               .formatted(type, primaryKey),
           "INSERT INTO nested.tickets VALUES (1, 1, '%s')".formatted(value),
           "ALTER DOMAIN nested.level ADD CHECK (VALUE < 5) NOT VALID",
+          // The timeout only ends a build that hangs. A successful one can be slow on a busy host.
           "SET statement_timeout = '" + (primaryKey.equals("id") ? 60 : 5) + "s'",
           "CREATE INDEX CONCURRENTLY by_levels ON nested.tickets (merchant, levels) WITH (global = true)");
 

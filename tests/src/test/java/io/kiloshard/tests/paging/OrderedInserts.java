@@ -8,6 +8,7 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
@@ -18,7 +19,7 @@ final class OrderedInserts {
   private OrderedInserts() {}
 
   /** {@code query} selects the rows of {@code events}, and may name the two buyers with %d. */
-  static void assertQueryShowsBothRows(TestCluster cluster, String indexOptions, String query)
+  static void assertQueryShowsCommitsInOrder(TestCluster cluster, String indexOptions, String query)
       throws Exception {
     int firstBuyer = findBuyer(cluster, 0);
     int secondBuyer = findBuyer(cluster, 1);
@@ -50,7 +51,9 @@ final class OrderedInserts {
         executeSql(writer, "INSERT INTO events VALUES (%d, 4)".formatted(secondBuyer));
         executeSql(shard, "COMMIT");
 
-        assertThat(read.get()).hasSize(4);
+        List<String> ids = read.get().stream().map(row -> row.get(1)).sorted().toList();
+        assertThat(ids)
+            .isIn(List.of("1", "2"), List.of("1", "2", "3"), List.of("1", "2", "3", "4"));
       } finally {
         executeSql(shard, "ROLLBACK", "DROP TABLE IF EXISTS public.gate");
         executeSql(writer, "DROP TABLE events");

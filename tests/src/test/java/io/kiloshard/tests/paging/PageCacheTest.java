@@ -70,15 +70,17 @@ class PageCacheTest {
       delimiter = '|',
       emptyValue = "",
       textBlock =
-"""
-''                   | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 20
+          """
+          ''                   | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 20
           WITH (global = true) | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 20
           ''                   | SELECT * FROM events ORDER BY id LIMIT 20
           ''                   | SELECT * FROM events WHERE merchant = 1 ORDER BY id LIMIT 1000
           ''                   | SELECT * FROM events WHERE buyer IN (%d, %d)
+          ''                   | (SELECT * FROM events WHERE buyer = %d LIMIT 5) UNION ALL (SELECT * FROM events WHERE buyer = %d LIMIT 5)
+          ''                   | SELECT b.* FROM events a JOIN events b ON b.id = a.id
           """)
   void queryShowsNoCommitWithoutTheEarlierOnes(String indexOptions, String query) throws Exception {
-    OrderedInserts.assertQueryShowsBothRows(cluster, indexOptions, query);
+    OrderedInserts.assertQueryShowsCommitsInOrder(cluster, indexOptions, query);
   }
 
   @ParameterizedTest

@@ -4,7 +4,6 @@ import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.kiloshard.core.cpu.ProcessScheduling;
 import io.kiloshard.core.testing.Polling;
@@ -60,11 +59,10 @@ class ReportClassTest {
             .map(pid -> Path.of("/proc", pid, "stat"))
             .toList();
     assertThat(statusFiles).hasSize(1);
-    assumeThat(
-            ProcessScheduling.canLeaveIdlePolicy(
-                Integer.parseInt(statusFiles.getFirst().getName(1).toString())))
-        .isTrue();
-    Polling.waitUntil("the priority is lowered", () -> hasIdlePolicy(statusFiles.getFirst()));
+    if (ProcessScheduling.canLeaveIdlePolicy(
+        Integer.parseInt(statusFiles.getFirst().getName(1).toString()))) {
+      Polling.waitUntil("the priority is lowered", () -> hasIdlePolicy(statusFiles.getFirst()));
+    }
     Path autogroupFile = statusFiles.getFirst().resolveSibling("autogroup");
     if (Files.exists(autogroupFile) && ProcessScheduling.canRestoreAutogroups()) {
       Polling.waitUntil(
