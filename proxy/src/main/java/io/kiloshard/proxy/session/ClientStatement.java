@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -41,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
 public final class ClientStatement {
+  /** Indeterminate type, type mismatch, undefined function and ambiguous function. */
+  private static final Set<String> TYPE_RESOLUTION_ERRORS =
+      Set.of("42P18", "42804", "42883", "42725");
+
   private final StatementText text;
   private final int[] declaredTypes;
   private @Nullable PreparedQuery plan;
@@ -300,7 +305,7 @@ public final class ClientStatement {
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
         : loadUnusedTypeNames(session)
             .thenCompose(_ -> castDeclaredTypes(session, this::needsOwnType))
-            .thenCompose(_ -> planQuery(session, parameterTypes))
+            .thenCompose(_ -> planOrCastDeclaredTypes(session, parameterTypes))
             .thenCompose(query -> restoreDeclaredTypes(session, query))
             .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session));
   }
@@ -337,6 +342,26 @@ public final class ClientStatement {
         .thenCompose(
             hasNewCasts ->
                 hasNewCasts ? planQuery(session, declaredTypes) : completedFuture(query));
+  }
+
+  /**
+   * A cast fails once its type has another name or has left the search path, so a parameter gets
+   * one only if the statement is invalid without it.
+   */
+  private CompletableFuture<PreparedQuery> planOrCastDeclaredTypes(
+      Session session, int[] parameterTypes) {
+    return planQuery(session, parameterTypes)
+        .exceptionallyCompose(
+            failure ->
+                !TYPE_RESOLUTION_ERRORS.contains(SqlException.from(failure).getSqlState())
+                    ? CompletableFuture.failedFuture(failure)
+                    : castDeclaredTypes(session, _ -> true)
+                        .thenCompose(
+                            hasNewCasts ->
+                                hasNewCasts
+                                    ? planQuery(session, parameterTypes)
+                                    : CompletableFuture.failedFuture(failure))
+                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure)));
   }
 
   /** Tests for a parameter whose type a shard may be unable to infer, as in {@code $1 IS NULL}. */
