@@ -12,6 +12,7 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -222,14 +223,34 @@ class WaitingWriteTest {
           Thread.sleep(20);
         },
         1,
-        connection ->
-            executeSql(
-                connection,
-                "SET statement_timeout = '25s'",
-                "BEGIN",
-                "UPDATE savings SET visits = 1",
-                "UPDATE orders SET merchant_id = 8 WHERE CASE WHEN line = 1 THEN pg_sleep(6) IS NULL END",
-                "COMMIT"));
+        _ -> {
+          Future<?> write =
+              bank.startTask(
+                  0,
+                  connection ->
+                      executeSql(
+                          connection,
+                          "SET statement_timeout = '25s'",
+                          "BEGIN",
+                          "UPDATE savings SET visits = 1",
+                          "UPDATE orders SET merchant_id = 8 WHERE CASE WHEN line = 1 THEN pg_sleep(6) IS NULL END",
+                          "COMMIT"));
+          // An attempt that is rejected at its snapshot ends within the first 3 s.
+          var executions = new HashSet<List<String>>();
+          Polling.waitUntil(
+              "the statement has ended",
+              () -> {
+                executions.addAll(
+                    cluster.queryShards(
+                        "SELECT pid, query_start FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%orders%' AND now() - query_start > '3 s'"));
+                return write.isDone();
+              });
+          write.get();
+
+          assertThat(executions)
+              .as("the executions on the two shards with a row")
+              .hasSizeBetween(1, 2);
+        });
   }
 
   @Test
