@@ -238,6 +238,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [SET CONSTRAINTS took the snapshot, and READ ONLY could fail the commit](bug-transaction-modes.md)
 - [A move brought back truncated rows](bug-truncate-twice-resurrects-rows.md)
 - [Two restores issued equal IDs (K4)](bug-two-restores-issue-same-ids.md)
+- [An UPDATE that assigns a global key its own value deadlocks with an upsert](bug-unchanged-key-deadlocks.md)
 - [SET UNLOGGED was accepted for a sequence](bug-unlogged-sequence-repeats-values.md)
 - [Unsafe configurations started](bug-unsafe-configuration.md)
 - [Four fixes had no test (K24)](bug-untested-fixes.md)

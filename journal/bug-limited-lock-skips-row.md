@@ -11,3 +11,7 @@ Found by a model tester: `concurrency/limited_lock_skips_row_with_changed_key`.
 **Cost.** One more read after each such wait. [It ignores](bug-write-changes-later-rows.md) the rows that were committed during the wait.
 
 **Test.** `RowLockTest.rowThatChangesItsKeyIsStillTheFirst`.
+
+**Still open.** A model tester showed that a lock of several candidates skips a row that takes the key of a removed one, if another candidate of that call is locked. The reply does not say
+which keys it has locked, so `LimitedLock` tries none of them again (`WaitingWriteTest.limitedLockOfSeveralRowsFindsAReusedKey`, expected to fail). No fix was tried. Locking the call's rows again would
+evaluate the select list twice, and locking one at a time costs a round trip for each row. The lock could return the keys instead.

@@ -20,6 +20,8 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import io.kiloshard.tests.harness.Sql;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -382,6 +384,43 @@ class WaitingWriteTest {
   }
 
   /** Line 0 matches no statement, and line 1 matches all. */
+  @Test
+  @ExpectedToFail(value = "journal/bug-limited-lock-skips-row.md", withExceptions = AssertionError.class)
+  void limitedLockOfSeveralRowsFindsAReusedKey() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int, line int, priority int, PRIMARY KEY (id, line)) WITH (shard_key = 'id')",
+        "INSERT INTO jobs VALUES (%1$d, 1, 1), (%2$d, 1, 2), (%1$d, 2, 3), (%2$d, 2, 4)".formatted(bank.getKey(0), bank.getKey(1)),
+        "BEGIN",
+        "DELETE FROM jobs WHERE priority = 1",
+        "UPDATE jobs SET line = 1 WHERE priority = 3");
+    var rows = new AtomicReference<List<List<String>>>();
+    Future<?> query =
+        startWaiter(connection -> rows.set(queryRows(connection, "SELECT priority FROM jobs ORDER BY priority LIMIT 2 FOR UPDATE")));
+    executeSql(holder, "COMMIT");
+    query.get();
+
+    assertThat(rows.get()).containsExactly(List.of("2"), List.of("3"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-unchanged-key-deadlocks.md", withExceptions = AssertionError.class)
+  void assignmentOfAnUnchangedGlobalKeyPassesAWaitingUpsert() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, visits int) WITH (shard_key = 'id')",
+        "INSERT INTO users VALUES (1, 'a', 0)");
+    executeSql(holder, "BEGIN", "UPDATE users SET visits = 1 WHERE id = 1");
+    var upsertOutcome = new AtomicReference<String>();
+    Future<?> upsert =
+        startWaiter(connection -> upsertOutcome.set(Sql.tryExecuteSql(connection, "INSERT INTO users VALUES (2, 'a', 0) ON CONFLICT (email) DO UPDATE SET visits = 2")));
+    String updateOutcome = Sql.tryExecuteSql(holder, "UPDATE users SET email = 'a' WHERE id = 1");
+    executeSql(holder, "COMMIT");
+    upsert.get();
+
+    assertThat(List.of(updateOutcome, upsertOutcome.get())).containsOnly("success");
+  }
+
   private void createOrders() throws SQLException {
     executeSql(
         holder,
