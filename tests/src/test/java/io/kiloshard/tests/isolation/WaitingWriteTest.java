@@ -8,6 +8,7 @@ import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -21,7 +22,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import io.kiloshard.tests.harness.Sql;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -385,18 +385,26 @@ class WaitingWriteTest {
 
   /** Line 0 matches no statement, and line 1 matches all. */
   @Test
-  @ExpectedToFail(value = "journal/bug-limited-lock-skips-row.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-limited-lock-skips-row.md",
+      withExceptions = AssertionError.class)
   void limitedLockOfSeveralRowsFindsAReusedKey() throws Exception {
     executeSql(
         holder,
         "CREATE TABLE jobs (id int, line int, priority int, PRIMARY KEY (id, line)) WITH (shard_key = 'id')",
-        "INSERT INTO jobs VALUES (%1$d, 1, 1), (%2$d, 1, 2), (%1$d, 2, 3), (%2$d, 2, 4)".formatted(bank.getKey(0), bank.getKey(1)),
+        "INSERT INTO jobs VALUES (%1$d, 1, 1), (%2$d, 1, 2), (%1$d, 2, 3), (%2$d, 2, 4)"
+            .formatted(bank.getKey(0), bank.getKey(1)),
         "BEGIN",
         "DELETE FROM jobs WHERE priority = 1",
         "UPDATE jobs SET line = 1 WHERE priority = 3");
     var rows = new AtomicReference<List<List<String>>>();
     Future<?> query =
-        startWaiter(connection -> rows.set(queryRows(connection, "SELECT priority FROM jobs ORDER BY priority LIMIT 2 FOR UPDATE")));
+        startWaiter(
+            connection ->
+                rows.set(
+                    queryRows(
+                        connection,
+                        "SELECT priority FROM jobs ORDER BY priority LIMIT 2 FOR UPDATE")));
     executeSql(holder, "COMMIT");
     query.get();
 
@@ -404,7 +412,9 @@ class WaitingWriteTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-unchanged-key-deadlocks.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-unchanged-key-deadlocks.md",
+      withExceptions = AssertionError.class)
   void assignmentOfAnUnchangedGlobalKeyPassesAWaitingUpsert() throws Exception {
     executeSql(
         holder,
@@ -413,7 +423,12 @@ class WaitingWriteTest {
     executeSql(holder, "BEGIN", "UPDATE users SET visits = 1 WHERE id = 1");
     var upsertOutcome = new AtomicReference<String>();
     Future<?> upsert =
-        startWaiter(connection -> upsertOutcome.set(Sql.tryExecuteSql(connection, "INSERT INTO users VALUES (2, 'a', 0) ON CONFLICT (email) DO UPDATE SET visits = 2")));
+        startWaiter(
+            connection ->
+                upsertOutcome.set(
+                    Sql.tryExecuteSql(
+                        connection,
+                        "INSERT INTO users VALUES (2, 'a', 0) ON CONFLICT (email) DO UPDATE SET visits = 2")));
     String updateOutcome = Sql.tryExecuteSql(holder, "UPDATE users SET email = 'a' WHERE id = 1");
     executeSql(holder, "COMMIT");
     upsert.get();
