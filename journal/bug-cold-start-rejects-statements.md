@@ -9,7 +9,11 @@ global index and slow TLS logins were each seen once, on many machines.
 the messages showed `OverloadDetector` in the backend pool, whose 3 s of grace began while the agent was still compiling. `ConcurrencyLimiter` had the same
 mistake: a backlog from the first 10,000 statements was judged as a warm one as soon as they had passed.
 
-**Fix.** The agent's grace period begins once its JIT compilers are no longer busy. The proxy tolerates a backlog that began cold for 30 s.
+**Partial fix.** The agent's grace period begins once its JIT compilers are no longer busy. The proxy tolerates a backlog that began cold for 30 s.
+
+**Still open.** The case fails after this fix: 6,283 errors at 46,490 operations a second on 6da4cd65, and 9,332 in a second run. The earlier run was at 39,937, and no run compares the two commits at one rate.
+The errors now began in the 18th second. Throughput then fell to zero for seconds while most CPUs were idle, transfers took up to 45 s, and they finished in steps of 5 s, which is the limit in a backend queue.
+That suggests a wait cycle through the backend pools, perhaps between cuts and transfers. 023f7ff3 collapsed in a similar way once, beside other load. Whether the later shedding or the cuts of K3 make it worse is not known.
 
 **Cost.** A real overload of a cold process is shed later. The limit of 5 s in a queue still applies.
 
