@@ -67,15 +67,15 @@ public final class SessionDefaults {
     Queries.queryColumn(
             connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
         .forEach(defaults::remove);
+    // The routing of a function assumes that no name means both a variable and a column.
+    defaults.put(SessionParameters.VARIABLE_CONFLICT, "error");
     var replacedNames = new ArrayList<>(defaults.keySet());
     replacedNames.add(CUSTOM_NAMES_PARAMETER);
     replacedNames.addAll(
         List.of(
             Queries.queryValue(connection, String.class, READ_SQL, CUSTOM_NAMES_PARAMETER)
                 .split(",")));
-    if (!defaults.isEmpty()) {
-      defaults.put(CUSTOM_NAMES_PARAMETER, String.join(",", defaults.keySet()));
-    }
+    defaults.put(CUSTOM_NAMES_PARAMETER, String.join(",", defaults.keySet()));
     Queries.execute(
         connection,
         REPLACE_ENTRIES_SQL,

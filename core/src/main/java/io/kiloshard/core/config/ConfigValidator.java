@@ -14,7 +14,7 @@ final class ConfigValidator {
   /** An ID has 3 bits for the server number. */
   private static final int MAX_ID_SERVERS = 8;
 
-  /** Parameters that durability, bucket moves or addressing depend on. */
+  /** Parameters that durability, bucket moves, routing or addressing depend on. */
   private static final Set<String> FIXED_POSTGRES_PARAMETERS =
       Set.of(
           "fsync",
@@ -25,7 +25,8 @@ final class ConfigValidator {
           "listen_addresses",
           "unix_socket_directories",
           "max_connections",
-          "max_prepared_transactions");
+          "max_prepared_transactions",
+          SessionParameters.VARIABLE_CONFLICT);
 
   /** Parameters whose other value can lose data after a crash or a disk error. */
   private static final Map<String, Boolean> REQUIRED_POSTGRES_VALUES =

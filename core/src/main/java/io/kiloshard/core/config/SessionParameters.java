@@ -6,6 +6,8 @@ import java.util.TreeMap;
 
 /** The PostgreSQL parameters that a backend shared by many clients cannot take from one of them. */
 public final class SessionParameters {
+  public static final String VARIABLE_CONFLICT = "plpgsql.variable_conflict";
+
   /**
    * Parameters that describe a client's connection, with their defaults. The proxy applies them.
    */

@@ -114,7 +114,9 @@ final class PlanCompiler {
       case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
       case RetryInPlaceNode node ->
           new RetryInPlaceOperator(
-              compileNode(node.input()), new DeferredOperator(engine, node.inPlace()));
+              compileNode(node.input()),
+              new DeferredOperator(engine, node.inPlace()),
+              node.hasSubqueries());
       case MergeNode node -> new MergeOperator(compileNodes(node.actions()));
       case DeferWritesNode node ->
           new DeferWritesOperator(compileNode(node.input()), compileNodes(node.writes()), maxBytes);

@@ -311,6 +311,26 @@ public final class SessionGateway extends RoutingGateway {
     return Futures.callSafely(() -> requireTransaction().rollbackToSavepoint(index));
   }
 
+  /**
+   * Runs {@code read} so that its failure aborts no shard's transaction. Only the shards that it
+   * asks inside the transaction get a savepoint.
+   */
+  public <T> CompletableFuture<T> runInSavepoint(Supplier<CompletableFuture<T>> read) {
+    Transaction current = requireTransaction();
+    int index = current.createStatementSavepoint();
+    return Futures.callSafely(read)
+        .exceptionallyCompose(
+            failure ->
+                current
+                    .rollbackToSavepoint(index)
+                    .thenCompose(_ -> current.releaseSavepoint(index))
+                    .handle(
+                        (_, _) -> {
+                          throw SqlException.from(failure);
+                        }))
+        .thenCompose(value -> current.releaseSavepoint(index).thenApply(_ -> value));
+  }
+
   /** Cancels the running statement and rolls back. A commit in progress continues. */
   public void close() {
     cancelStatement(new SqlException(SqlState.QUERY_CANCELED, "the client connection was closed"));

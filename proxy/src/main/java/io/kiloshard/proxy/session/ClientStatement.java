@@ -350,7 +350,14 @@ public final class ClientStatement {
    */
   private CompletableFuture<PreparedQuery> planOrCastDeclaredTypes(
       Session session, int[] parameterTypes) {
-    return planQuery(session, parameterTypes)
+    // A transaction that has written describes its statements itself.
+    boolean needsSavepoint =
+        plan == null
+            && Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined)
+            && session.getGateway().hasWritten();
+    return (needsSavepoint
+            ? session.getGateway().runInSavepoint(() -> planQuery(session, parameterTypes))
+            : planQuery(session, parameterTypes))
         .exceptionallyCompose(
             failure ->
                 !TYPE_RESOLUTION_ERRORS.contains(SqlException.from(failure).getSqlState())

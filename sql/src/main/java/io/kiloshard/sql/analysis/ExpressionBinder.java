@@ -14,6 +14,7 @@ import io.kiloshard.sql.syntax.SelectItem;
 import io.kiloshard.sql.syntax.Span;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the columns, stars, calls and subqueries of expressions. */
@@ -267,6 +268,8 @@ final class ExpressionBinder {
     if (firstOpaque != null) {
       scope.block().markCorrelated(firstOpaque.block());
       addReference(reference, null, firstOpaque.block());
+      findNamedSources(reference.names(), scope)
+          .forEach(source -> source.possibleRowReferences.add(reference.span()));
     } else if (SystemColumns.VERSION_COLUMNS.contains(reference.names().getLast())) {
       addReference(reference, null, scope.block());
     } else {
@@ -276,14 +279,20 @@ final class ExpressionBinder {
   }
 
   private static void addRowReference(Span span, List<String> qualifier, Scope scope) {
-    findOwner(qualifier, scope).namespace().sources().stream()
-        .filter(source -> qualifier.equals(List.of(source.item.getVisibleName())))
-        .forEach(source -> source.rowReferences.add(span));
+    findNamedSources(qualifier, scope).forEach(source -> source.rowReferences.add(span));
+  }
+
+  private static Stream<Source> findNamedSources(List<String> qualifier, Scope scope) {
+    return findOwner(qualifier, scope).namespace().sources().stream()
+        .filter(source -> qualifier.equals(List.of(source.item.getVisibleName())));
   }
 
   private static void removeRowReference(Expression expression, Scope scope) {
     for (Scope owner = scope; owner != null; owner = owner.parent()) {
-      owner.namespace().sources().forEach(source -> source.rowReferences.remove(expression.span()));
+      for (Source source : owner.namespace().sources()) {
+        source.rowReferences.remove(expression.span());
+        source.possibleRowReferences.remove(expression.span());
+      }
     }
   }
 

@@ -45,6 +45,7 @@ public final class Source {
   final FromItem item;
   final List<SourceColumn> columns = new ArrayList<>();
   final List<Span> rowReferences = new ArrayList<>();
+  final List<Span> possibleRowReferences = new ArrayList<>();
   final List<Expression> filters = new ArrayList<>();
   final List<BucketConstraint> constraints = new ArrayList<>();
   final List<Lookup> lookups = new ArrayList<>();
@@ -139,6 +140,11 @@ public final class Source {
   /** Returns the expressions whose value is this source's whole row. */
   public List<Span> getRowReferences() {
     return rowReferences;
+  }
+
+  /** Returns the uses of its name that mean its whole row unless they are an unknown column. */
+  public List<Span> getPossibleRowReferences() {
+    return possibleRowReferences;
   }
 
   /** Tests for the table that an INSERT, UPDATE or DELETE writes. */

@@ -27,12 +27,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,12 +182,23 @@ public final class InsertText {
   }
 
   public KeyQuery formatKeyQuery(List<GlobalUniqueKey> keys, Catalog catalog) {
-    List<Column> columns =
+    List<Column> keyColumns =
         table.columns().stream()
             .filter(
                 column ->
                     column.name().equals(table.shardKey())
                         || keys.stream().anyMatch(key -> key.columns().contains(column.name())))
+            .toList();
+    List<Column> generatedColumns =
+        keyColumns.stream().filter(column -> canPredictGenerated(column, catalog)).toList();
+    List<Column> columns =
+        keyColumns.stream()
+            .flatMap(
+                column ->
+                    generatedColumns.contains(column)
+                        ? KeyColumns.listInputs(table, column).stream()
+                        : Stream.of(column))
+            .distinct()
             .toList();
     List<BitSet> unknownRows = keys.stream().map(_ -> new BitSet()).toList();
     var values = new StringJoiner(", ");
@@ -201,27 +214,77 @@ public final class InsertText {
                     .formatted(table.name().toSql(), SqlText.quoteIdentifier(column.name())));
         for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
           GlobalUniqueKey key = keys.get(keyIndex);
-          if (key.isAssignedImplicitly()
-              || value == null && key.columns().contains(column.name())) {
+          if (isAssignedByTrigger(key) || value == null && key.columns().contains(column.name())) {
             unknownRows.get(keyIndex).set(rowIndex);
           }
         }
       }
       values.add(cells.toString());
     }
+    String source =
+        "(VALUES %s) t %s"
+            .formatted(values, SqlText.formatColumnList(columns.stream().map(Column::name)));
     RenumberedSql query =
         new SqlTemplate(
-                "%s SELECT %s, %s FROM (VALUES %s) t %s"
+                "%s SELECT %s, %s FROM %s"
                     .formatted(
                         getWithClause(),
                         KeySql.formatShardKey(table, "t"),
                         keys.stream()
                             .map(key -> new KeySql(table, key).formatKeyColumns("t"))
                             .collect(joining(", ")),
-                        values,
-                        SqlText.formatColumnList(columns.stream().map(Column::name))))
+                        addGeneratedColumns(source, generatedColumns)))
             .renderSql();
     return new KeyQuery(query, unknownRows);
+  }
+
+  /**
+   * Tests for a generated column that ON CONFLICT needs before the rows are written. A diversion
+   * must not change its value, and no trigger may change or skip a row before it is computed.
+   */
+  private boolean canPredictGenerated(Column column, Catalog catalog) {
+    WriteRules rules = table.writeRules();
+    return column.generation() == Column.Generation.COMPUTED
+        && insert.onConflict() != null
+        && !KeyColumns.dependsOnKey(table, column.name())
+        && !SqlText.containsName(requireNonNull(column.defaultExpression()), "tableoid")
+        && rules != null
+        && rules.triggers().stream()
+            .noneMatch(
+                trigger -> trigger.isBefore() && trigger.events().contains(WriteRules.Event.INSERT))
+        && KeyColumns.listInputs(table, column).stream()
+            .allMatch(
+                input ->
+                    IntStream.range(0, rows.size())
+                        .allMatch(rowIndex -> formatStoredValue(rowIndex, input, catalog) != null));
+  }
+
+  /** Tests whether an INSERT trigger can set one of the columns of {@code key}. */
+  private boolean isAssignedByTrigger(GlobalUniqueKey key) {
+    WriteRules rules = table.writeRules();
+    return key.isAssignedImplicitly()
+        && (rules == null
+            || rules.triggers().stream()
+                .anyMatch(
+                    trigger ->
+                        trigger.events().contains(WriteRules.Event.INSERT)
+                            && !Collections.disjoint(trigger.assignedColumns(), key.columns())));
+  }
+
+  /** Returns the FROM entry {@code t} with the rows of {@code source} and {@code columns}. */
+  private static String addGeneratedColumns(String source, List<Column> columns) {
+    return columns.isEmpty()
+        ? source
+        : "(SELECT *, %s FROM %s) t"
+            .formatted(
+                columns.stream()
+                    .map(
+                        column ->
+                            formatCast(requireNonNull(column.defaultExpression()), column)
+                                + " AS "
+                                + SqlText.quoteIdentifier(column.name()))
+                    .collect(joining(", ")),
+                source);
   }
 
   /** Makes ON CONFLICT read the shard key and routing ID that the client has proposed. */

@@ -153,7 +153,13 @@ final class DistributedPlanner {
         : new RetryInPlaceNode(
             root,
             retryContext ->
-                new DistributedPlanner(analysis, description, retryContext).planInPlace());
+                new DistributedPlanner(analysis, description, retryContext).planInPlace(),
+            hasSubqueries(analysis.root()));
+  }
+
+  private static boolean hasSubqueries(Block block) {
+    return !block.getNestedBlocks().isEmpty()
+        || block.getSources().stream().anyMatch(source -> source.getSubquery() != null);
   }
 
   private PlanNode planInPlace() {

@@ -18,6 +18,7 @@ import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.ResolveTimesNode;
 import io.kiloshard.sql.plan.SelectParametersNode;
 import io.kiloshard.sql.plan.SumShardsNode;
+import io.kiloshard.sql.rewrite.AmbiguousViewRows;
 import io.kiloshard.sql.rewrite.DeclaredChecks;
 import io.kiloshard.sql.rewrite.InternalObjects;
 import io.kiloshard.sql.rewrite.KeysetRewrite;
@@ -30,9 +31,12 @@ import io.kiloshard.sql.rewrite.SessionRelations;
 import io.kiloshard.sql.rewrite.StatisticsRelations;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import io.kiloshard.sql.rewrite.ViewExpander;
+import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.ExplainCommand;
 import io.kiloshard.sql.syntax.MergeStatement;
 import io.kiloshard.sql.syntax.Parser;
+import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.Span;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +61,7 @@ public final class StatementPlanner {
       List.of(
           this::matchExplain,
           this::matchMerge,
+          this::matchParenthesizedWrites,
           statement -> matchTemplate(statement, statement.findSharedTemplate()),
           this::matchViews,
           this::matchSystemRelations,
@@ -139,6 +144,22 @@ public final class StatementPlanner {
     return merge == null ? null : () -> MergePlanner.planMerge(this, statement, merge);
   }
 
+  /** The planners of writes inside WITH need that clause at the start of the text. */
+  private @Nullable Supplier<Plan> matchParenthesizedWrites(ParsedStatement statement) {
+    if (statement.getTokens().isEmpty() || !statement.getTokens().getFirst().is("(")) {
+      return null;
+    }
+    List<CommonTable> with = statement.getStatement().with();
+    if (with.stream().allMatch(entry -> entry.body() instanceof Query)) {
+      return null;
+    }
+    String sql = statement.getSql();
+    var clause = new Span(with.getFirst().span().start(), with.getLast().bodySpan().end());
+    String movedSql =
+        clause.getText(sql) + ' ' + sql.substring(0, clause.start()) + sql.substring(clause.end());
+    return () -> planRewritten(statement, movedSql);
+  }
+
   private @Nullable Supplier<Plan> matchTemplate(
       ParsedStatement statement, @Nullable LiteralTemplate template) {
     return template == null
@@ -164,7 +185,33 @@ public final class StatementPlanner {
     ViewExpander.Expansion expansion =
         ViewExpander.expandViews(
             statement.getAnalysis(), context.getCatalog(), context.getSearchPath());
-    return expansion.views().isEmpty() ? null : () -> planExpansion(statement, expansion);
+    return expansion.views().isEmpty()
+        ? null
+        : () -> planExpansion(statement, resolveViewRows(statement, expansion));
+  }
+
+  /** Lets a shard decide which of the ambiguous names in {@code expansion} are whole rows. */
+  private ViewExpander.Expansion resolveViewRows(
+      ParsedStatement statement, ViewExpander.Expansion expansion) {
+    if (expansion.ambiguousAliases().isEmpty()) {
+      return expansion;
+    }
+    var rows =
+        new AmbiguousViewRows(
+            statement.getAnalysis(),
+            expansion.ambiguousAliases(),
+            statement.getNextParameterNumber());
+    Description probe;
+    try {
+      probe = context.describeStatement(rows.formatProbe(), statement.getDeclaredTypes());
+    } catch (SqlException error) {
+      throw error.getFields().containsKey('P') ? error.withoutPosition() : error;
+    }
+    return ViewExpander.expandViews(
+        parseText(rows.addCasts(probe.parameterTypes()), statement.getDeclaredTypes())
+            .getAnalysis(),
+        context.getCatalog(),
+        context.getSearchPath());
   }
 
   private Plan planExpansion(ParsedStatement statement, ViewExpander.Expansion expansion) {

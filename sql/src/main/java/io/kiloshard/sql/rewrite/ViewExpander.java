@@ -30,8 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class ViewExpander {
   private ViewExpander() {}
 
-  /** A statement without views, and the views at any depth that it replaces. */
-  public record Expansion(String sql, Set<TableName> views) {}
+  /**
+   * A statement without views, and the views at any depth that it replaces.
+   *
+   * @param ambiguousAliases the names of views in FROM that are used as a whole row or as a column
+   *     of a relation whose columns are unknown; see {@link AmbiguousViewRows}
+   */
+  public record Expansion(String sql, Set<TableName> views, Set<String> ambiguousAliases) {}
 
   /** The entry of FROM that replaces a view. */
   private record Subquery(String alias, String text) {}
@@ -47,13 +52,14 @@ public final class ViewExpander {
   public static Expansion expandForAnalysis(
       Analysis original, Catalog catalog, List<String> searchPath) {
     var views = new HashSet<TableName>();
+    var ambiguousAliases = new HashSet<String>();
     Analysis analysis = original;
     var level = new HashMap<Subquery, TableName>();
     for (String sql = expandLevel(analysis, level);
         sql != null;
         sql = expandLevel(analysis, level)) {
       analysis = Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath);
-      String typedSql = restoreRowTypes(analysis, level);
+      String typedSql = restoreRowTypes(analysis, level, ambiguousAliases);
       if (!typedSql.equals(sql)) {
         analysis =
             Analysis.analyzeStatement(
@@ -62,7 +68,7 @@ public final class ViewExpander {
       views.addAll(level.values());
       level.clear();
     }
-    return new Expansion(analysis.sql(), views);
+    return new Expansion(analysis.sql(), views, ambiguousAliases);
   }
 
   /**
@@ -100,10 +106,11 @@ public final class ViewExpander {
   }
 
   /**
-   * Casts the whole rows of the subqueries in {@code views}, which have the type record. The cast
-   * alone would turn an outer join's NULL into a row of NULLs.
+   * Casts the whole rows of the subqueries in {@code views}, which have the type record, and adds
+   * to {@code ambiguousAliases}.
    */
-  private static String restoreRowTypes(Analysis analysis, Map<Subquery, TableName> views) {
+  private static String restoreRowTypes(
+      Analysis analysis, Map<Subquery, TableName> views, Set<String> ambiguousAliases) {
     String sql = analysis.sql();
     var splicer = new Splicer(sql);
     var replacedSpans = new HashSet<Span>();
@@ -115,41 +122,59 @@ public final class ViewExpander {
       if (view == null) {
         continue;
       }
+      if (!source.getPossibleRowReferences().isEmpty()) {
+        ambiguousAliases.add(source.getItem().getVisibleName());
+      }
       String row = SqlText.quoteIdentifier(source.getItem().getVisibleName()) + ".*";
       if (source.getBlock().getGroupings().stream()
           .anyMatch(key -> isWholeRow(key.term(), source))) {
-        restoreGroupedRowType(splicer, source, row, view, replacedSpans);
+        restoreGroupedRowType(analysis, splicer, source, row, view, replacedSpans);
         continue;
       }
       for (Span span : source.getRowReferences()) {
         if (replacedSpans.add(span)) {
-          splicer.replaceSpan(
-              span,
-              "CASE WHEN pg_catalog.num_nulls(%1$s) = 1 THEN NULL ELSE (%1$s)::%2$s END"
-                  .formatted(row, view.toSql()));
+          splicer.replaceSpan(span, formatRowCast(row, view));
         }
       }
     }
     return splicer.renderSpan(new Span(0, sql.length()));
   }
 
+  /** The cast alone would turn an outer join's NULL into a row of NULLs. */
+  static String formatRowCast(String row, TableName view) {
+    return "CASE WHEN pg_catalog.num_nulls(%1$s) = 1 THEN NULL ELSE (%1$s)::%2$s END"
+        .formatted(row, view.toSql());
+  }
+
   /**
-   * A direct cast reads the columns, which are not grouped. So the row stays the grouping term, and
-   * only the outputs that are that row get a cast through text.
+   * A direct cast reads the columns, which are not grouped. So the row stays the grouping term and
+   * the argument of GROUPING, and its other uses get a cast through text.
    */
   private static void restoreGroupedRowType(
-      Splicer splicer, Source source, String row, TableName view, Set<Span> replacedSpans) {
+      Analysis analysis,
+      Splicer splicer,
+      Source source,
+      String row,
+      TableName view,
+      Set<Span> replacedSpans) {
     Block block = source.getBlock();
     for (Block.Grouping key : block.getGroupings()) {
       if (isWholeRow(key.term(), source) && replacedSpans.add(key.span())) {
         splicer.replaceSpan(key.span(), row);
       }
     }
-    for (Term output : block.getOutputTerms()) {
-      if (output.expression() instanceof Expression.ColumnReference reference
-          && isWholeRow(output, source)
-          && replacedSpans.add(reference.span())) {
-        splicer.replaceSpan(reference.span(), "(" + row + ")::pg_catalog.text::" + view.toSql());
+    for (Analysis.Conversion conversion : analysis.conversions()) {
+      if (conversion.expression() instanceof Expression.FunctionCall call
+          && call.getName().equals("grouping")) {
+        call.arguments().stream()
+            .map(Expression::span)
+            .filter(source.getRowReferences()::contains)
+            .forEach(replacedSpans::add);
+      }
+    }
+    for (Span span : source.getRowReferences()) {
+      if (replacedSpans.add(span)) {
+        splicer.replaceSpan(span, "((" + row + ")::pg_catalog.text::" + view.toSql() + ")");
       }
     }
   }

@@ -134,6 +134,21 @@ class ServerDefaultsTest {
   }
 
   @Test
+  void serverCannotResolveTheAmbiguousNamesOfAFunction() throws Exception {
+    try (Connection shard = cluster.openShardConnection("shard-0")) {
+      executeSql(
+          shard, "LOAD 'plpgsql'", "ALTER SYSTEM SET plpgsql.variable_conflict = use_column");
+      executeSql(shard, "SELECT pg_reload_conf()");
+      try (Connection later = cluster.openShardConnection("shard-0")) {
+        assertThat(queryString(later, "SHOW plpgsql.variable_conflict")).isEqualTo("error");
+      } finally {
+        executeSql(
+            shard, "ALTER SYSTEM RESET plpgsql.variable_conflict", "SELECT pg_reload_conf()");
+      }
+    }
+  }
+
+  @Test
   void storedDefaultCanBecomeServerWide() throws Exception {
     try (Connection shard = cluster.openShardConnection("shard-1")) {
       ClusterConfig config = cluster.getConfig();

@@ -102,3 +102,18 @@ INSERT INTO vouchers VALUES (5, '2'), (2, 'z') ON CONFLICT (id) DO UPDATE SET co
 INSERT INTO vouchers VALUES (1, 'x'), (2, 'abcd'), (3, '2'), (4, '4') ON CONFLICT (id) DO UPDATE SET code = excluded.code
 SELECT * FROM vouchers ORDER BY 1
 SELECT n FROM (vouchers JOIN (VALUES (1)) v (n) ON code = 'x') AS joined
+-- ON CONFLICT on a generated key.
+CREATE TABLE members (id int PRIMARY KEY, email text UNIQUE, realm text DEFAULT 'main', visits int DEFAULT 0, login varchar(40) GENERATED ALWAYS AS (realm || ':' || lower(email)) STORED UNIQUE) WITH (shard_key = 'id')
+INSERT INTO members (id, email) SELECT n, 'User' || n FROM generate_series(1, 20) n
+INSERT INTO members (id, email) SELECT n + 100, 'User' || n FROM generate_series(1, 25) n ON CONFLICT (login) DO NOTHING
+INSERT INTO members (id, email) SELECT n + 200, 'USER' || n FROM generate_series(1, 30) n ON CONFLICT (login) DO UPDATE SET visits = members.visits + length(excluded.login)
+INSERT INTO members (id, email) VALUES (301, 'new'), (302, 'NEW'), (303, NULL), (304, 'user1') ON CONFLICT DO NOTHING
+INSERT INTO members (id, email) VALUES (305, 'twice'), (306, 'TWICE') ON CONFLICT (login) DO UPDATE SET visits = 1
+INSERT INTO members (id, email) VALUES (307, 'user2') ON CONFLICT (login) DO UPDATE SET email = 'renamed' RETURNING *
+INSERT INTO members (id, email, realm) VALUES (308, 'User3', 'other') ON CONFLICT (login) DO NOTHING
+INSERT INTO members (id, email) VALUES (309, 'user4') ON CONFLICT (email) DO NOTHING
+INSERT INTO members (id, email) VALUES (310, repeat('x', 50)) ON CONFLICT DO NOTHING
+SELECT * FROM members ORDER BY id
+CREATE TABLE tickets (id int PRIMARY KEY, token text UNIQUE, number int GENERATED ALWAYS AS (id % 100) STORED UNIQUE) WITH (shard_key = 'id')
+INSERT INTO tickets SELECT n, n FROM generate_series(1, 20) n
+REFUSED INSERT INTO tickets SELECT n + 100, n FROM generate_series(1, 20) n ON CONFLICT (number) DO NOTHING

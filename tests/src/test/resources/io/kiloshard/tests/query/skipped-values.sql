@@ -15,3 +15,21 @@ SELECT count(CASE WHEN amount > 0 THEN (SELECT max(100 / amount) FROM orders) EN
 UPDATE orders SET amount = 1
 COMMIT
 SELECT sum(amount) FROM orders
+-- Inside a transaction, a savepoint undoes the first attempt.
+BEGIN
+UPDATE orders SET amount = 0
+DECLARE earlier CURSOR FOR SELECT id, repeat('x', 100) FROM orders, generate_series(1, 100) ORDER BY id
+SELECT count(CASE WHEN amount > 0 THEN (SELECT max(100 / amount) FROM orders) END) FROM orders
+SELECT * FROM (SELECT shop_id, sum(100 / shop_id) FROM orders GROUP BY 1) totals WHERE shop_id > 0 ORDER BY 1
+SAVEPOINT attempt
+SELECT count(CASE WHEN id > 59 THEN (SELECT max(100 / amount) FROM orders) END) FROM orders
+SELECT 1
+ROLLBACK TO attempt
+MOVE ALL FROM earlier
+COMMIT
+BEGIN ISOLATION LEVEL REPEATABLE READ
+SELECT count(CASE WHEN amount > 0 THEN (SELECT max(100 / amount) FROM orders) END) FROM orders
+UPDATE orders SET amount = amount + 2 WHERE id = 1
+SELECT coalesce(1, (SELECT max(code::int) FROM orders))
+COMMIT
+SELECT sum(amount) FROM orders

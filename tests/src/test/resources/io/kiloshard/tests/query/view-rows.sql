@@ -30,3 +30,17 @@ SELECT v, v.buyer_id, count(*) FROM all_orders v GROUP BY ROLLUP (v, v.buyer_id)
 SELECT to_json(v)::text, count(*) FROM all_orders v GROUP BY v.* ORDER BY 1
 SELECT v, to_json(v)::text FROM all_orders v GROUP BY 1 ORDER BY v
 SELECT json_agg(DISTINCT v.* ORDER BY v.*)::text FROM all_orders v
+SELECT (coalesce(v)).amount, grouping(v) FROM all_orders v GROUP BY ROLLUP (v) ORDER BY 1, 2
+SELECT ARRAY[v], (array_agg(v))[1].amount FROM all_orders v WHERE (coalesce(v)).buyer_id > 2 GROUP BY v HAVING (coalesce(v)).buyer_id < 8 ORDER BY (coalesce(v)).buyer_id
+SELECT DISTINCT v FROM all_orders v GROUP BY v ORDER BY v
+SELECT coalesce(v), count(*) FROM all_orders v GROUP BY v, coalesce(v) ORDER BY 1
+-- Beside a relation whose columns the planner does not know, the name can also be such a column.
+SELECT (coalesce(v)).buyer_id, v FROM all_orders v, pg_am WHERE buyer_id = 5 LIMIT 1
+SELECT v, key FROM all_orders v, jsonb_each('{"a": 1}') ORDER BY buyer_id
+SELECT key, v FROM jsonb_each('{"1": 1, "20": 2}') LEFT JOIN all_orders v ON buyer_id = key::int ORDER BY 1
+SELECT (s.v).amount FROM (SELECT v FROM all_orders v, jsonb_each('{"a": 1}')) s ORDER BY 1
+SELECT v, count(*) FROM all_orders v, jsonb_each('{"a": 1, "b": 2}') GROUP BY v ORDER BY v
+SELECT v, (SELECT row_to_json(v)::text) FROM all_orders v, jsonb_each('{"a": 1}') WHERE buyer_id = 1 GROUP BY v
+SELECT v AS whole, (v).amount FROM all_orders v, jsonb_each('{"a": 1}') GROUP BY 1 ORDER BY 1
+SELECT key || 'x', buyer_id FROM all_orders key, jsonb_each('{"a": 1}') ORDER BY 2
+SELECT v FROM named_orders v, jsonb_each('{"a": 1}') ORDER BY 1

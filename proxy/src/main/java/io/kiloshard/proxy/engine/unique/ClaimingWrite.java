@@ -151,21 +151,35 @@ final class ClaimingWrite {
         claim -> earlyClaims.holdsKey(store.createKey(claim.digest(), claim.shardKey())));
     return store
         .claimWrittenKeys(context.getGateway(), claims)
-        .thenAccept(
+        .thenCompose(
             duplicate -> {
-              if (duplicate.isPresent()) {
-                boolean wasInserted =
-                    written != null && written.getOrDefault(duplicate.get().digest(), false);
-                throw wasInserted
-                    ? createUnknownKeyError(store)
-                    : store.getSql().createViolation(duplicate.get().keyValues());
+              if (duplicate.isEmpty()) {
+                return CompletableFuture.allOf();
               }
+              if (written != null && written.getOrDefault(duplicate.get().digest(), false)) {
+                throw createUnknownKeyError(store);
+              }
+              // A conflict on an arbiter precedes the violation, since the row is then not
+              // inserted.
+              return Futures.runSequentially(
+                      listLaterArbiters(store), arbiter -> updateClaims(arbiter, rows))
+                  .thenRun(
+                      () -> {
+                        throw store.getSql().createViolation(duplicate.get().keyValues());
+                      });
             });
+  }
+
+  private List<ClaimStore> listLaterArbiters(ClaimStore store) {
+    return plan.getStores().stream()
+        .skip(plan.getStores().indexOf(store) + 1L)
+        .filter(writtenKeys::containsKey)
+        .toList();
   }
 
   private static SqlException createUnknownKeyError(ClaimStore store) {
     return SqlException.unsupported(
-        "ON CONFLICT cannot resolve a conflict on \"%s\" across shards, because the key is volatile, generated or set by a trigger"
+        "ON CONFLICT cannot resolve a conflict on \"%s\" across shards, because the key is volatile, generated from the shard key, or can be set by a trigger"
             .formatted(store.getSql().key().name()),
         "Pass the key's values as parameters.");
   }

@@ -5,6 +5,7 @@ import static io.kiloshard.core.config.SessionParameters.PROXY_DEFAULTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.config.DurationSyntax;
+import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.nio.ByteBuffer;
@@ -69,7 +70,7 @@ public final class SettingPolicy {
     }
     if (name.startsWith("kiloshard.")
         || name.equals("seed")
-        || name.equals("plpgsql.variable_conflict")) {
+        || name.equals(SessionParameters.VARIABLE_CONFLICT)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + '"');
     }
