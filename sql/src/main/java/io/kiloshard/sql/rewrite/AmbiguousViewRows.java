@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.sql.analysis.Block;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.SqlText;
@@ -36,8 +37,21 @@ public final class AmbiguousViewRows {
                     source.getView() != null
                         && aliases.contains(source.getItem().getVisibleName())
                         && !source.getPossibleRowReferences().isEmpty()
+                        && !needsPlainGroupingTerm(source)
                         && spans.add(source.getItem().span()))
             .toList();
+  }
+
+  /** A subquery, or the row with a star, could not use an expression that replaces such a term. */
+  private static boolean needsPlainGroupingTerm(Source source) {
+    Block block = source.getBlock();
+    return !block.getGroupings().isEmpty()
+        && (!source.getRowReferences().isEmpty()
+            || block.getNestedBlocks().stream()
+                .anyMatch(
+                    nested ->
+                        source.getPossibleRowReferences().stream()
+                            .anyMatch(nested.span()::contains)));
   }
 
   public String formatProbe() {

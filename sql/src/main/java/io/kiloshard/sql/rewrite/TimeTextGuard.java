@@ -56,6 +56,9 @@ public final class TimeTextGuard {
   /** Outer wrappers precede inner ones. */
   private final List<Wrapper> wrappers = new ArrayList<>();
 
+  /** The names that can mean the whole row of a subquery. */
+  private final Set<Span> rowSpans = new HashSet<>();
+
   private final Set<SelectItem> renamedItems = new HashSet<>();
   private final Set<ParameterCast> parameterCasts = new HashSet<>();
 
@@ -71,6 +74,9 @@ public final class TimeTextGuard {
     this.catalog = catalog;
     sql = analysis.sql();
     splicer = new Splicer(sql);
+    analysis.root().getSubtreeSources().stream()
+        .filter(source -> source.getSubquery() != null)
+        .forEach(source -> rowSpans.addAll(source.getPossibleRowReferences()));
     // A WITH entry is bound once for each reference to it.
     var visitedSpans = new HashSet<Span>();
     for (Analysis.Conversion conversion : analysis.conversions()) {
@@ -116,7 +122,7 @@ public final class TimeTextGuard {
 
   private void guardConversion(Expression conversion, Block block) {
     if (conversion instanceof Cast cast) {
-      if (isTimeType(cast.typeName()) || isRowType(cast.typeName())) {
+      if (isRowType(cast.typeName()) ? !isWholeRow(cast.operand()) : isTimeType(cast.typeName())) {
         guardOperand(cast.operand(), cast.typeName(), block);
       }
     } else if (conversion instanceof FunctionCall call && !call.arguments().isEmpty()) {
@@ -147,6 +153,14 @@ public final class TimeTextGuard {
           "kiloshard.check_time_text(",
           ", " + SqlText.quoteLiteral(quotedType) + ")");
     }
+  }
+
+  /** Tests for the operands of the casts with which {@link ViewExpander} restores a row's type. */
+  private boolean isWholeRow(Expression operand) {
+    return operand instanceof Cast cast
+        ? cast.operand() instanceof Expression.Star
+            && cast.span().getText(sql).endsWith(ViewExpander.TEXT_CAST)
+        : rowSpans.contains(operand.span());
   }
 
   private boolean isTimeType(String typeName) {

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
 public final class ViewExpander {
+  static final String TEXT_CAST = "::pg_catalog.text";
+
   private ViewExpander() {}
 
   /**
@@ -174,7 +176,7 @@ public final class ViewExpander {
     }
     for (Span span : source.getRowReferences()) {
       if (replacedSpans.add(span)) {
-        splicer.replaceSpan(span, "((" + row + ")::pg_catalog.text::" + view.toSql() + ")");
+        splicer.replaceSpan(span, "((" + row + ")" + TEXT_CAST + "::" + view.toSql() + ")");
       }
     }
   }

@@ -40,7 +40,10 @@ SELECT v, key FROM all_orders v, jsonb_each('{"a": 1}') ORDER BY buyer_id
 SELECT key, v FROM jsonb_each('{"1": 1, "20": 2}') LEFT JOIN all_orders v ON buyer_id = key::int ORDER BY 1
 SELECT (s.v).amount FROM (SELECT v FROM all_orders v, jsonb_each('{"a": 1}')) s ORDER BY 1
 SELECT v, count(*) FROM all_orders v, jsonb_each('{"a": 1, "b": 2}') GROUP BY v ORDER BY v
-SELECT v, (SELECT row_to_json(v)::text) FROM all_orders v, jsonb_each('{"a": 1}') WHERE buyer_id = 1 GROUP BY v
-SELECT v AS whole, (v).amount FROM all_orders v, jsonb_each('{"a": 1}') GROUP BY 1 ORDER BY 1
+SELECT (SELECT row_to_json(v)::text) FROM all_orders v, jsonb_each('{"a": 1}') WHERE buyer_id = 1 GROUP BY v
+SELECT v AS whole, to_json(v)::text FROM all_orders v, jsonb_each('{"a": 1}') GROUP BY 1 ORDER BY 1
 SELECT key || 'x', buyer_id FROM all_orders key, jsonb_each('{"a": 1}') ORDER BY 2
 SELECT v FROM named_orders v, jsonb_each('{"a": 1}') ORDER BY 1
+CREATE VIEW dated_orders AS SELECT buyer_id, 'due today'::text AS note, date '2020-01-02' AS day FROM orders
+SELECT v, to_json(v)::text FROM dated_orders v GROUP BY v ORDER BY 1
+SELECT v FROM dated_orders v, jsonb_each('{"a": 1}') ORDER BY 1
