@@ -8,6 +8,7 @@ import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.transport.Futures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,7 +58,8 @@ final class LimitedLock {
    * @param candidateReader returns at most the given number of leading candidates
    * @param unvalidatedReader does the same, and is not rejected by the commit that a lock has
    *     waited for
-   * @param rowLocker returns the complete results for those candidates that it could lock
+   * @param rowLocker returns the complete results for those candidates that it could lock. Each row
+   *     ends with the columns of its candidate
    */
   LimitedLock(
       long rowCount,
@@ -130,13 +132,26 @@ final class LimitedLock {
               if (lockedCount == count || skipsLockedRows || hasImmutableKeys) {
                 return CompletableFuture.allOf();
               }
-              if (lockedCount == 0) {
-                listCandidates(candidates).stream()
-                    .filter(key -> missCounts.merge(key, 1, Integer::sum) < MAX_MISS_COUNT)
-                    .forEach(seenCandidates::remove);
-              }
+              forgetMissingKeys(candidates, results);
               return addChangedKeys();
             });
+  }
+
+  /** Lets a later read admit another row that has taken the key of a missing candidate. */
+  private void forgetMissingKeys(RowBatch candidates, List<Result> results) {
+    int keyCount = candidates.decodeRows().getFirst().length;
+    List<byte[][]> keys =
+        results.stream()
+            .flatMap(result -> result.rows().decodeRows().stream())
+            .map(row -> Arrays.copyOfRange(row, row.length - keyCount, row.length))
+            .toList();
+    Set<ByteBuffer> lockedKeys = Set.copyOf(listCandidates(RowBatch.encodeRows(keys)));
+    // An equal key can have other bytes than its candidate, as 1.0 and 1.00 do.
+    seenCandidates.addAll(lockedKeys);
+    listCandidates(candidates).stream()
+        .filter(key -> !lockedKeys.contains(key))
+        .filter(key -> missCounts.merge(key, 1, Integer::sum) < MAX_MISS_COUNT)
+        .forEach(seenCandidates::remove);
   }
 
   /**

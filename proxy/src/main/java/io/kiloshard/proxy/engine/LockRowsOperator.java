@@ -78,7 +78,8 @@ record LockRowsOperator(
         .readShards(
             results.getContext(),
             BucketSet.of(LimitedLock.listBuckets(rows)),
-            candidates.bindRows(results.getParameters(), arrays))
+            candidates.bindRows(results.getParameters(), arrays),
+            candidates.getResultFormats())
         .thenCompose(parts -> Futures.mapConcurrently(parts, results::holdRows));
   }
 }

@@ -120,8 +120,9 @@ final class ScatterOperator implements Operator {
 
   /** Returns all rows of each owner of {@code buckets}, for {@link #mergeResults}. */
   CompletableFuture<List<Result>> readShards(
-      QueryContext context, BucketSet buckets, Parameters parameters) {
-    return merger.readShards(context.getGateway(), buckets, query.selectArguments(parameters));
+      QueryContext context, BucketSet buckets, Parameters parameters, short[] trailingFormats) {
+    return merger.readShards(
+        context.getGateway(), buckets, query.selectArguments(parameters), trailingFormats);
   }
 
   CompletableFuture<Result> mergeResults(List<Result> results, RowRange rows) {

@@ -83,7 +83,7 @@ final class PlanBuilder {
 
   /**
    * Returns {@code scatter} merged by its last columns, one for each entry of {@code orderBy}, or
-   * null if the proxy cannot compare them.
+   * null if the proxy cannot compare them. The columns of {@code lockCandidates} follow those.
    */
   @Nullable Step mergeRows(
       Step scatter,
@@ -92,7 +92,8 @@ final class PlanBuilder {
       String locking,
       @Nullable Intermediate lockCandidates) {
     List<ResultColumn> columns = describeColumns(scatter);
-    int visibleCount = columns.size() - orderBy.size();
+    int keyCount = lockCandidates == null ? 0 : lockCandidates.columns().size();
+    int visibleCount = columns.size() - orderBy.size() - keyCount;
     var sortColumns = new ArrayList<SortKey>();
     for (SortItem item : orderBy) {
       ResultColumn column = columns.get(visibleCount + sortColumns.size());

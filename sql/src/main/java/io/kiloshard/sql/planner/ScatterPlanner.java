@@ -166,7 +166,11 @@ final class ScatterPlanner {
         planner.createScatter(
             anchor,
             locking.isEmpty() ? Access.READ : Access.WRITE,
-            writer -> renderSelect(writer.withCondition(condition), block.getSortTerms()));
+            writer ->
+                renderSelect(
+                    writer.withCondition(condition),
+                    block.getSortTerms(),
+                    candidates == null ? List.of() : List.of(formatRowIdentity())));
     Step merged = builder.mergeRows(scatter, query.orderBy(), range, locking, candidates);
     if (merged == null) {
       return null;
@@ -309,6 +313,10 @@ final class ScatterPlanner {
 
   /** Renders the block without ORDER BY and LIMIT, with {@code hidden} after its outputs. */
   private String renderSelect(StepWriter writer, List<Term> hidden) {
+    return renderSelect(writer, hidden, List.of());
+  }
+
+  private String renderSelect(StepWriter writer, List<Term> hidden, List<String> trailingItems) {
     var items = new ArrayList<String>();
     QueryBody.Select select = block.getSelect();
     String input;
@@ -332,6 +340,7 @@ final class ScatterPlanner {
     for (int index = 0; index < hidden.size(); index++) {
       items.add(writer.renderTerm(block, hidden.get(index)) + " AS kiloshard_sort_" + (index + 1));
     }
+    items.addAll(trailingItems);
     String distinct = createShardClauses(writer, hidden).formatDistinct();
     if (distinct.isEmpty() && dropsDuplicates) {
       distinct = "DISTINCT ";

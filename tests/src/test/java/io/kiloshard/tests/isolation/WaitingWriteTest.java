@@ -385,9 +385,6 @@ class WaitingWriteTest {
 
   /** Line 0 matches no statement, and line 1 matches all. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-limited-lock-skips-row.md",
-      withExceptions = AssertionError.class)
   void limitedLockOfSeveralRowsFindsAReusedKey() throws Exception {
     executeSql(
         holder,

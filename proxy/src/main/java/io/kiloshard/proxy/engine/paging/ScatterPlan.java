@@ -111,15 +111,20 @@ public final class ScatterPlan {
                     : streamRows(gateway, buckets, arguments, pruner.get(), range));
   }
 
-  /** Returns all rows of each shard, sorted and with their hidden columns. */
+  /**
+   * Returns all rows of each shard, sorted and with their hidden columns.
+   *
+   * @param trailingFormats the result formats of the columns after the sort columns
+   */
   public CompletableFuture<List<Result>> readShards(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters) {
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, short[] trailingFormats) {
+    short[] formats =
+        parameters
+            .withBinaryColumns(visibleColumnCount, columnCount + trailingFormats.length)
+            .resultFormats();
+    System.arraycopy(trailingFormats, 0, formats, columnCount, trailingFormats.length);
     return scatterQuery(
-        gateway,
-        buckets,
-        parameters.withBinaryColumns(visibleColumnCount, columnCount),
-        KeyPruner.NONE,
-        NO_LIMIT);
+        gateway, buckets, parameters.withResultFormats(formats), KeyPruner.NONE, NO_LIMIT);
   }
 
   /** Returns {@code range} of the results of {@link #readShards}. */

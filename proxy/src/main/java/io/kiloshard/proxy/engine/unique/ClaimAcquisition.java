@@ -19,8 +19,23 @@ import java.util.stream.Collectors;
 
 /** Takes the claims of distinct keys for one transaction, unless an existing row has the key. */
 final class ClaimAcquisition {
+  /** The write that needs the claims. */
+  enum Purpose {
+    /** The transaction has already written the rows with these keys. */
+    WRITTEN_ROWS,
+    INSERT,
+    /** Several rows that ON CONFLICT handles. It locks claims on one shard after another. */
+    ORDERED_INSERT,
+    /**
+     * ON CONFLICT DO UPDATE of one key. It takes the row lock of the update at once, since a weaker
+     * one would block a further write of the transaction for which the update waits.
+     */
+    SINGLE_UPSERT
+  }
+
   private final ClaimStore store;
   private final ShardGateway gateway;
+  private final Purpose purpose;
   private final boolean areWritten;
 
   /** The existing claims whose rows have not been found, with their own shard keys. */
@@ -33,15 +48,15 @@ final class ClaimAcquisition {
   private final Map<UUID, Claim> takeovers = new HashMap<>();
   private final Map<UUID, String> holders = new HashMap<>();
 
-  /** If {@code areWritten}, the transaction has already written the rows with these keys. */
-  ClaimAcquisition(ClaimStore store, ShardGateway gateway, boolean areWritten) {
+  ClaimAcquisition(ClaimStore store, ShardGateway gateway, Purpose purpose) {
     this.store = store;
     this.gateway = gateway;
-    this.areWritten = areWritten;
+    this.purpose = purpose;
+    areWritten = purpose == Purpose.WRITTEN_ROWS;
   }
 
   /** Returns the shard key of each other row that has one of the keys, and locks those rows. */
-  CompletableFuture<Map<UUID, String>> acquireClaims(List<Claim> claims, boolean locksInOrder) {
+  CompletableFuture<Map<UUID, String>> acquireClaims(List<Claim> claims) {
     // A rival that waits for an early claim's row has locked the claim.
     var earlyClaims = new ArrayList<Claim>();
     for (Claim claim : claims) {
@@ -57,17 +72,16 @@ final class ClaimAcquisition {
             ownRows -> {
               ownRows.forEach((digest, own) -> holders.put(digest, requireNonNull(own.shardKey())));
               return lockClaims(
-                  claims.stream().filter(claim -> !ownRows.containsKey(claim.digest())).toList(),
-                  locksInOrder);
+                  claims.stream().filter(claim -> !ownRows.containsKey(claim.digest())).toList());
             });
   }
 
-  private CompletableFuture<Map<UUID, String>> lockClaims(
-      List<Claim> claims, boolean locksInOrder) {
+  private CompletableFuture<Map<UUID, String>> lockClaims(List<Claim> claims) {
     Map<UUID, Claim> claimsByDigest =
         claims.stream().collect(Collectors.toMap(Claim::digest, claim -> claim));
-    return store
-        .lockClaims(gateway, claims, locksInOrder)
+    return (areWritten
+            ? store.lockChangedClaims(gateway, claims)
+            : store.lockClaims(gateway, claims, purpose == Purpose.ORDERED_INSERT))
         .thenCompose(
             rows -> {
               rows.forEach(
@@ -106,7 +120,7 @@ final class ClaimAcquisition {
 
   private CompletableFuture<Void> findHolders() {
     return store
-        .lockRows(gateway, List.copyOf(unverified.values()))
+        .lockRows(gateway, List.copyOf(unverified.values()), purpose == Purpose.SINGLE_UPSERT)
         .thenAccept(
             digests -> {
               for (UUID digest : digests) {

@@ -56,7 +56,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClaimStore {
   public static final String SHARD_KEY = "digest";
 
-  private static final String INPUT =
+  static final String INPUT =
       "pg_catalog.json_to_recordset($1) k(digest pg_catalog.uuid, shard_key pg_catalog.text, key_values pg_catalog.text)";
 
   final ShardStatement insertPendingClaim;
@@ -64,12 +64,16 @@ public final class ClaimStore {
   private final KeySql sql;
   private final Table table;
   private final RowRouter router;
+  private final UnchangedKeys unchangedKeys;
   private final ShardStatement lockClaims;
+  private final ShardStatement lockClaimsUnlessBusy;
+  private final ShardStatement lockClaimsUnlessOwn;
   private final ShardStatement updateClaims;
   private final ShardStatement deleteClaims;
   private final ShardStatement readClaim;
   private final ShardStatement readClaims;
   private final ShardStatement lockRows;
+  private final ShardStatement lockRowsForUpdate;
   private final ShardStatement findRows;
   private final ShardStatement findHeldClaims;
   private final ShardStatement findCommittedRow;
@@ -80,15 +84,17 @@ public final class ClaimStore {
     router = new RowRouter(table);
     Table claims = catalog.findTable(key.claims()).orElseThrow();
     String name = key.claims().toSql();
-    lockClaims =
-        createStatement(
-            Access.WRITE,
+    unchangedKeys = new UnchangedKeys(sql, this::getRowBucket);
+    lockClaims = createClaimLock(claims, "");
+    String hasNoOwnClaim =
+        " WHERE NOT EXISTS (SELECT FROM %s own WHERE (own.digest, own.shard_key) = (k.digest, k.shard_key) OFFSET 0)"
+            .formatted(name);
+    lockClaimsUnlessOwn = createClaimLock(claims, hasNoOwnClaim);
+    lockClaimsUnlessBusy =
+        createClaimLock(
             claims,
-            """
-            INSERT INTO %s AS c SELECT digest, shard_key FROM %s ORDER BY digest
-            ON CONFLICT (digest) DO UPDATE SET token = CASE WHEN c.token > 0 THEN -c.token END
-            RETURNING digest, shard_key, xmax = 0, token"""
-                .formatted(name, INPUT));
+            "%s OR EXISTS (SELECT FROM %s free WHERE (free.digest, free.shard_key) = (k.digest, k.shard_key) FOR NO KEY UPDATE SKIP LOCKED)"
+                .formatted(hasNoOwnClaim, name));
     updateClaims =
         createStatement(
             Access.WRITE,
@@ -118,16 +124,12 @@ public final class ClaimStore {
         "SELECT digest FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s"
             .formatted(
                 INPUT, table.name().toSql(), sql.formatMatch("t", "k.key_values::pg_catalog.json"));
+    String rowLock =
+        "%s AND %s = k.shard_key FOR ".formatted(search, KeySql.formatShardKey(table, "t"));
     // KEY SHARE does not conflict with a change of an expression or a predicate.
     lockRows =
-        createStatement(
-            Access.WRITE,
-            table,
-            "%s AND %s = k.shard_key FOR %s)"
-                .formatted(
-                    search,
-                    KeySql.formatShardKey(table, "t"),
-                    sql.isPlain() ? "KEY SHARE" : "SHARE"));
+        createStatement(Access.WRITE, table, rowLock + (sql.isPlain() ? "KEY SHARE)" : "SHARE)"));
+    lockRowsForUpdate = createStatement(Access.WRITE, table, rowLock + "NO KEY UPDATE)");
     findRows = createStatement(Access.READ, table, search + " OFFSET 0)");
     findHeldClaims =
         createStatement(
@@ -160,6 +162,17 @@ public final class ClaimStore {
             claims.name(),
             "DELETE FROM " + name + " WHERE digest = $1 AND shard_key = $2 AND token = $3",
             3);
+  }
+
+  private static ShardStatement createClaimLock(Table claims, String whereClause) {
+    return createStatement(
+        Access.WRITE,
+        claims,
+        """
+        INSERT INTO %s AS c SELECT digest, shard_key FROM %s%s ORDER BY digest
+        ON CONFLICT (digest) DO UPDATE SET token = CASE WHEN c.token > 0 THEN -c.token END
+        RETURNING digest, shard_key, xmax = 0, token"""
+            .formatted(claims.name().toSql(), INPUT, whereClause));
   }
 
   public static String formatCreateTable(TableName name) {
@@ -233,8 +246,8 @@ public final class ClaimStore {
         return completedFuture(Optional.of(claim));
       }
     }
-    return new ClaimAcquisition(this, gateway, /* areWritten= */ true)
-        .acquireClaims(claims, /* locksInOrder= */ false)
+    return new ClaimAcquisition(this, gateway, ClaimAcquisition.Purpose.WRITTEN_ROWS)
+        .acquireClaims(claims)
         .thenApply(
             holders ->
                 claims.stream().filter(claim -> holders.containsKey(claim.digest())).findFirst());
@@ -245,9 +258,29 @@ public final class ClaimStore {
    * existing row that has one of them, and locks those rows.
    */
   CompletableFuture<Map<UUID, String>> reserveKeys(
-      ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
-    return new ClaimAcquisition(this, gateway, /* areWritten= */ false)
-        .acquireClaims(claims, locksInOrder);
+      ShardGateway gateway, List<Claim> claims, ClaimAcquisition.Purpose purpose) {
+    return new ClaimAcquisition(this, gateway, purpose).acquireClaims(claims);
+  }
+
+  /**
+   * As {@link #lockClaims} for written rows, but waits for no claim of a key that its row had
+   * before the transaction. The holder of that claim may be waiting for the row.
+   */
+  CompletableFuture<List<byte[][]>> lockChangedClaims(ShardGateway gateway, List<Claim> claims) {
+    // With one snapshot, a row lock on a claim that has been deleted since would give 40001.
+    ShardStatement statement =
+        gateway.hasSingleSnapshot() ? lockClaimsUnlessOwn : lockClaimsUnlessBusy;
+    return scatterClaims(gateway, statement, claims, ClaimStore::getClaimBucket)
+        .thenCompose(
+            rows -> {
+              Set<UUID> locked = decodeDigests(rows);
+              List<Claim> skipped =
+                  claims.stream().filter(claim -> !locked.contains(claim.digest())).toList();
+              return unchangedKeys
+                  .listChangedKeys(gateway, skipped)
+                  .thenCompose(changed -> lockClaims(gateway, changed, /* locksInOrder= */ false))
+                  .thenApply(others -> Stream.concat(rows.stream(), others.stream()).toList());
+            });
   }
 
   /**
@@ -282,10 +315,13 @@ public final class ClaimStore {
 
   /**
    * Locks the rows that have the keys and shard keys of {@code claims}, and returns their digests.
+   * With {@code forUpdate}, it takes the lock of an UPDATE instead of one that only keeps the key.
    */
-  CompletableFuture<Set<UUID>> lockRows(ShardGateway gateway, List<Claim> claims) {
-    return scatterClaims(gateway, lockRows, claims, this::getRowBucket)
-        .thenApply(rows -> rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet()));
+  CompletableFuture<Set<UUID>> lockRows(
+      ShardGateway gateway, List<Claim> claims, boolean forUpdate) {
+    return scatterClaims(
+            gateway, forUpdate ? lockRowsForUpdate : lockRows, claims, this::getRowBucket)
+        .thenApply(ClaimStore::decodeDigests);
   }
 
   /** Returns those of {@code claims} that have a visible row, by digest. It takes no lock. */
@@ -297,8 +333,7 @@ public final class ClaimStore {
         .thenCompose(ClaimStore::collectRows)
         .thenApply(
             rows -> {
-              Set<UUID> digests =
-                  rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet());
+              Set<UUID> digests = decodeDigests(rows);
               return claims.stream()
                   .filter(claim -> digests.contains(claim.digest()))
                   .collect(Collectors.toMap(Claim::digest, claim -> claim));
@@ -423,7 +458,7 @@ public final class ClaimStore {
   }
 
   /** No statement returns more than one short row for each claim. */
-  private static CompletableFuture<List<byte[][]>> collectRows(List<ShardResult> replies) {
+  static CompletableFuture<List<byte[][]>> collectRows(List<ShardResult> replies) {
     return Results.collectRows(concatenateReplies(replies), Integer.MAX_VALUE)
         .thenApply(result -> result.rows().decodeRows());
   }
@@ -434,6 +469,10 @@ public final class ClaimStore {
 
   static UUID decodeDigest(byte[][] row) {
     return UUID.fromString(new String(row[0], UTF_8));
+  }
+
+  static Set<UUID> decodeDigests(List<byte[][]> rows) {
+    return rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet());
   }
 
   private static int getClaimBucket(Claim claim) {

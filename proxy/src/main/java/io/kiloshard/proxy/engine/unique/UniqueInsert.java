@@ -232,7 +232,7 @@ record UniqueInsert(
           .reserveKeys(
               context.getGateway(),
               List.copyOf(distinct.values()),
-              /* locksInOrder= */ isArbiter && distinct.size() > 1)
+              isArbiter ? choosePurpose(distinct.size()) : ClaimAcquisition.Purpose.INSERT)
           .thenAccept(
               holders -> {
                 distinct.forEach(
@@ -251,6 +251,16 @@ record UniqueInsert(
                       }
                     });
               });
+    }
+
+    private ClaimAcquisition.Purpose choosePurpose(int arbiterKeyCount) {
+      if (arbiterKeyCount > 1) {
+        return ClaimAcquisition.Purpose.ORDERED_INSERT;
+      }
+      // The update waits for escrow reservations, whose commits need the row lock.
+      return updatesOnConflict() && plan.text.getTable().escrowColumns().isEmpty()
+          ? ClaimAcquisition.Purpose.SINGLE_UPSERT
+          : ClaimAcquisition.Purpose.INSERT;
     }
 
     /** The write still runs, because the row may be skipped or have an error that comes first. */
