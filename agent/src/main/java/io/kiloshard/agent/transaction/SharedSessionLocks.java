@@ -12,6 +12,7 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.AdvisoryLockCalls.Lock;
 import io.kiloshard.core.shard.TransactionId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class SharedSessionLocks {
   private final ShardResources shard;
   private final int maxLockCount;
   private final Map<TransactionId, Lock> locksByHolder = new HashMap<>();
+  private final List<PendingStatement> queuedChecks = new ArrayList<>();
   private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
   private @Nullable Backend backend;
 
@@ -67,14 +69,25 @@ final class SharedSessionLocks {
                             : CompletableFuture.allOf()));
   }
 
-  /** Runs {@code check} on the backend, which shows that the locks still exist. */
+  /**
+   * Runs {@code check} on the backend, which shows that the locks still exist. The checks that wait
+   * together share one exchange, so that their latency does not grow with the number of locks.
+   */
   CompletableFuture<?> runCheck(PendingStatement check) {
     check.running = true;
-    Command command = check.createCommand();
-    return enqueueOperation(
-        () ->
-            runCommand(command)
-                .thenRun(() -> check.completeWithReply(check.createReply(command, 0))));
+    queuedChecks.add(check);
+    return queuedChecks.size() > 1
+        ? CompletableFuture.allOf()
+        : enqueueOperation(this::runQueuedChecks);
+  }
+
+  private CompletableFuture<Void> runQueuedChecks() {
+    List<PendingStatement> checks = List.copyOf(queuedChecks);
+    queuedChecks.clear();
+    Command command = checks.getFirst().createCommand();
+    return runCommand(command)
+        .thenRun(
+            () -> checks.forEach(check -> check.completeWithReply(check.createReply(command, 0))));
   }
 
   /** Does nothing unless {@code holderId} has a lock here. */

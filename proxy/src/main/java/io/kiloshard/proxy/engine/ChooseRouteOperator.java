@@ -1,13 +1,11 @@
 package io.kiloshard.proxy.engine;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
-import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.RoutedStatement;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -57,20 +55,16 @@ record ChooseRouteOperator(
   private CompletableFuture<Result> openLockingCursor(
       Operator operator, QueryContext context, Parameters parameters) {
     if (operator instanceof ScatterOperator scatter && scatter.canFetchOnDemand(parameters)) {
-      return scatter.openCursor(context, parameters);
+      return scatter.openUnsortedCursor(context, parameters);
     }
     long fetchSize = context.getFetchSize();
     if (fetchSize == 0) {
-      return failedFuture(new PartialFetchException());
+      return operator instanceof CursorOperator cursor && cursor.canOpenCursor()
+          ? cursor.openCursor(context, parameters, route.maxBytes())
+          : failedFuture(new PartialFetchException());
     }
-    // The error aborts the transaction, which releases the surplus locks.
     return operator
         .execute(context, parameters)
-        .thenCompose(result -> Results.collectRows(result, route.maxBytes()))
-        .thenCompose(
-            result ->
-                result.rows().rowCount() <= fetchSize
-                    ? completedFuture(result)
-                    : failedFuture(new PartialFetchException()));
+        .thenCompose(result -> WholeFetch.collectRows(result, fetchSize, route.maxBytes()));
   }
 }

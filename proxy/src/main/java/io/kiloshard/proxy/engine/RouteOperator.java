@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link RouteNode}. */
-record RouteOperator(RouteNode node, int maxBytes) implements Operator {
+record RouteOperator(RouteNode node, int maxBytes) implements CursorOperator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     return executeOnBucket(context, findBucket(parameters), createCall(context, parameters));
@@ -80,6 +80,23 @@ record RouteOperator(RouteNode node, int maxBytes) implements Operator {
         bucket == BucketResolver.NO_BUCKET ? "Any Shard" : "Single Shard (bucket=" + bucket + ")",
         details,
         List.of());
+  }
+
+  @Override
+  public boolean isPlainRead() {
+    return node.query().statement().access() == Access.READ;
+  }
+
+  @Override
+  public boolean canOpenCursor() {
+    return !isPlainRead();
+  }
+
+  @Override
+  public CompletableFuture<Result> openCursor(
+      QueryContext context, Parameters parameters, int maxFetchBytes) {
+    return executeOnBucket(
+        context, findBucket(parameters), createCall(context, parameters).withFetchSize(0));
   }
 
   int findBucket(Parameters parameters) {

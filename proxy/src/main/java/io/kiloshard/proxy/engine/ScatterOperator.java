@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
 import io.kiloshard.proxy.engine.bucket.KeyPruner;
@@ -13,6 +15,7 @@ import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.engine.paging.LookupSearch;
 import io.kiloshard.proxy.engine.paging.ScatterPlan;
 import io.kiloshard.proxy.routing.ScatterGateway;
+import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.MergeSortNode;
 import io.kiloshard.sql.plan.RowSourceNode;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a {@link ScatterNode} together with the {@link MergeSortNode} and {@link LimitNode} above
  * it, since the order and the range decide what each shard is asked for.
  */
-final class ScatterOperator implements Operator {
+final class ScatterOperator implements CursorOperator {
   private final ScatterNode scatter;
   private final ShardQuery query;
   private final List<SortKey> sortKeys;
@@ -134,7 +137,38 @@ final class ScatterOperator implements Operator {
     return sortKeys.isEmpty() && resolveRange(range, parameters).offset() == 0;
   }
 
-  CompletableFuture<Result> openCursor(QueryContext context, Parameters parameters) {
+  @Override
+  public boolean isPlainRead() {
+    return scatter.locking().isEmpty() && query.statement().access() == ShardStatement.Access.READ;
+  }
+
+  @Override
+  public boolean canOpenCursor() {
+    return !scatter.locking().isEmpty() && !range.hasLimit();
+  }
+
+  @Override
+  public CompletableFuture<Result> openCursor(
+      QueryContext context, Parameters parameters, int maxBytes) {
+    if (canFetchOnDemand(parameters)) {
+      return openUnsortedCursor(context, parameters);
+    }
+    RowRange rows = resolveRange(range, parameters);
+    return merger
+        .openPortals(
+            context.getGateway(), resolveBuckets(parameters), query.selectArguments(parameters))
+        .thenApply(
+            portals ->
+                new Result(
+                    RowBatch.EMPTY,
+                    "",
+                    new WholeFetch(
+                        portals.stream().map(ShardResult::result).toList(),
+                        () -> merger.mergePortals(portals, rows),
+                        maxBytes)));
+  }
+
+  CompletableFuture<Result> openUnsortedCursor(QueryContext context, Parameters parameters) {
     var call =
         new ShardCall(
             query.statement().appendSql(" " + scatter.locking()),

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link WithNode}. */
 record WithOperator(List<CompiledBinding> bindings, Operator body, IntermediateMemory memory)
-    implements Operator {
+    implements CursorOperator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     return IntermediateResults.runWithResults(
@@ -22,16 +22,50 @@ record WithOperator(List<CompiledBinding> bindings, Operator body, IntermediateM
     return new Explanation("With", List.of(), explainInputs(context, parameters));
   }
 
+  @Override
+  public boolean isPlainRead() {
+    return hasOnlyPlainInputs() && body instanceof CursorOperator last && last.isPlainRead();
+  }
+
+  @Override
+  public boolean canOpenCursor() {
+    return hasOnlyPlainInputs() && body instanceof CursorOperator last && last.canOpenCursor();
+  }
+
+  @Override
+  public CompletableFuture<Result> openCursor(
+      QueryContext context, Parameters parameters, int maxBytes) {
+    return IntermediateResults.runWithResults(
+        context,
+        parameters,
+        memory,
+        results ->
+            materializeInputs(results)
+                .thenCompose(
+                    _ ->
+                        ((CursorOperator) body)
+                            .openCursor(results.getContext(), results.getParameters(), maxBytes)));
+  }
+
+  private boolean hasOnlyPlainInputs() {
+    return bindings.stream()
+        .allMatch(
+            binding -> binding.input() instanceof CursorOperator input && input.isPlainRead());
+  }
+
   CompletableFuture<Result> executeWithResults(IntermediateResults results) {
+    return materializeInputs(results).thenCompose(_ -> results.executeOperator(body));
+  }
+
+  private CompletableFuture<Void> materializeInputs(IntermediateResults results) {
     SessionSettings settings = results.getContext().getSettings();
     bindings.forEach(binding -> TextFormatCheck.checkColumns(binding.node().columns(), settings));
     return Futures.runSequentially(
-            bindings,
-            binding ->
-                results
-                    .materializeRows(binding)
-                    .thenRun(results.getContext().getGateway()::finishStep))
-        .thenCompose(_ -> results.executeOperator(body));
+        bindings,
+        binding ->
+            results
+                .materializeRows(binding)
+                .thenRun(results.getContext().getGateway()::finishStep));
   }
 
   List<Explanation> explainInputs(ExplainContext context, Parameters parameters) {

@@ -17,7 +17,6 @@ import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
-import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
 import java.util.Arrays;
 import java.util.List;
@@ -116,9 +115,8 @@ public final class Portal {
     if (state != State.NEW || !text.isQuery()) {
       return DONE;
     }
-    Analysis analysis = statement.analyzeText(session);
     // PostgreSQL too starts a query with a write inside WITH only at its Execute.
-    if (!analysis.writes().isEmpty() || analysis.hasFeature(Analysis.Feature.WRITES_HOME)) {
+    if (!statement.analyzeText(session).writes().isEmpty()) {
       return DONE;
     }
     session.getTransaction().admitStatement(text, false);

@@ -104,6 +104,16 @@ public final class WriteReach {
         || reach.mayReadAnyTable;
   }
 
+  /** Tests whether a BEFORE trigger of an upsert can update or delete rows of its {@code table}. */
+  public static boolean changesRowsBeforeUpsert(Catalog catalog, Table table) {
+    var reach = new WriteReach(catalog);
+    reach.addRowPhase(new Write(table, Event.INSERT));
+    reach.addRowPhase(new Write(table, Event.UPDATE));
+    return reach.mayChangeAnyTable
+        || reach.visitedWrites.stream()
+            .anyMatch(write -> write.event != Event.INSERT && write.table.mayShareRows(table));
+  }
+
   /**
    * Throws 0A000 if a trigger could notice that several statements in turn insert the rows of one.
    */

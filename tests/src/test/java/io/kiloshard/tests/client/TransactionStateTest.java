@@ -22,6 +22,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a transaction sees and locks, beside another session. */
 class TransactionStateTest {
+  private static final String LIMITED_LOCK =
+      "SELECT price FROM state_seats ORDER BY id LIMIT 5 FOR UPDATE";
+
   private final TestCluster cluster = TestCluster.getShared();
   private final Connection connection = cluster.openConnection(0);
   private final Connection rival = cluster.openConnection(1);
@@ -93,20 +96,57 @@ class TransactionStateTest {
   }
 
   @Test
-  void sortedLockingPortalReturnsNoError() {
-    assertThat(readPortalAfterUpdate("SELECT price FROM state_seats ORDER BY id FOR UPDATE"))
-        .allMatch(message -> message.startsWith("D "));
+  void limitedLockingPortalReturnsNoError() {
+    assertThat(readPortalAfterUpdate(LIMITED_LOCK)).allMatch(message -> message.startsWith("D "));
   }
 
   @Test
   @ExpectedToFail(value = "journal/bug-cursor-state.md", withExceptions = AssertionError.class)
-  void sortedLockingPortalHasTheSnapshotOfItsBind() {
-    assertThat(readPortalAfterUpdate("SELECT price FROM state_seats ORDER BY id FOR UPDATE"))
+  void limitedLockingPortalHasTheSnapshotOfItsBind() {
+    assertThat(readPortalAfterUpdate(LIMITED_LOCK)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ORDER BY id",
+        "OFFSET 3",
+        "WHERE price = (SELECT min(price) FROM state_seats)",
+        "WHERE id > (SELECT min(price) FROM state_seats) ORDER BY id"
+      })
+  void sortedLockingPortalHasTheSnapshotOfItsBind(String clauses) {
+    assertThat(readPortalAfterUpdate("SELECT price FROM state_seats " + clauses + " FOR UPDATE"))
         .isEmpty();
   }
 
-  /** Binds {@code query}, changes all prices, and returns the query's rows and errors. */
+  @ParameterizedTest
+  @ValueSource(strings = {"state_seats WHERE id = 1", "state_seats ORDER BY id", "state_prices"})
+  void portalThatCallsNextvalHasTheSnapshotOfItsBind(String source) throws SQLException {
+    executeSql(
+        connection,
+        "CREATE SEQUENCE state_numbers",
+        "CREATE TABLE state_prices (price int)",
+        "INSERT INTO state_prices VALUES (1)");
+    try {
+      List<String> rows =
+          readPortalAfter(
+              "SELECT price + 0 * nextval('state_numbers') FROM " + source,
+              "UPDATE state_seats SET price = 2; UPDATE state_prices SET price = 2; SELECT FROM nextval('state_numbers') n WHERE n = 0");
+
+      assertThat(rows).isNotEmpty().allMatch(row -> row.startsWith("D ") && row.endsWith(">1"));
+      assertThat(queryLong(connection, "SELECT nextval('state_numbers')"))
+          .isEqualTo(rows.size() + 2);
+    } finally {
+      executeSql(connection, "DROP SEQUENCE state_numbers", "DROP TABLE state_prices");
+    }
+  }
+
   private List<String> readPortalAfterUpdate(String query) {
+    return readPortalAfter(query, "UPDATE state_seats SET price = 2");
+  }
+
+  /** Binds {@code query}, runs {@code sql}, and returns the rows and errors of both. */
+  private List<String> readPortalAfter(String query, String sql) {
     try (var client = new WireClient(cluster.getUrls().getFirst())) {
       client.sendBytes(
           MessageScript.encodeScript(
@@ -116,11 +156,11 @@ class TransactionStateTest {
               Bind cursor query
               DescribePortal cursor
               Sync
-              UPDATE state_seats SET price = 2
+              %s
               Execute cursor
               Sync
               Terminate"""
-                  .formatted(query)));
+                  .formatted(query, sql)));
       return client.readTranscript().stream().filter(line -> line.matches("[DE] .*")).toList();
     }
   }

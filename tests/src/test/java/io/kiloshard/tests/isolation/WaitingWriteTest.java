@@ -8,7 +8,6 @@ import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
-import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -383,7 +382,6 @@ class WaitingWriteTest {
                             && entry.get("age_millis").asLong() > ageMillis));
   }
 
-  /** Line 0 matches no statement, and line 1 matches all. */
   @Test
   void limitedLockOfSeveralRowsFindsAReusedKey() throws Exception {
     executeSql(
@@ -408,31 +406,72 @@ class WaitingWriteTest {
     assertThat(rows.get()).containsExactly(List.of("2"), List.of("3"));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-unchanged-key-deadlocks.md",
-      withExceptions = AssertionError.class)
-  void assignmentOfAnUnchangedGlobalKeyPassesAWaitingUpsert() throws Exception {
+  /** The rival holds the key's claim while it waits for the row. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      READ COMMITTED  | UPDATE users SET email = 'a' WHERE id = 1                  | (2, 'a') ON CONFLICT (email) DO UPDATE SET visits = 2 | success
+      REPEATABLE READ | UPDATE users SET email = 'a' WHERE id = 1                  | (2, 'a') ON CONFLICT (email) DO UPDATE SET visits = 2 | success
+      READ COMMITTED  | UPDATE users SET email = email                             | (1, 'a')                                              | 23505
+      READ COMMITTED  | UPDATE users SET email = 'b'; UPDATE users SET email = 'a' | (2, 'a') ON CONFLICT (email) DO UPDATE SET visits = 2 | success
+      READ COMMITTED  | DELETE FROM users WHERE id = 1                             | (2, 'a') ON CONFLICT (email) DO UPDATE SET visits = 2 | success
+      """)
+  void assignmentOfAnUnchangedGlobalKeyPassesAWaitingUpsert(
+      String isolation, String holderSql, String rivalValues, String expectedOutcome)
+      throws Exception {
+    createUsers();
     executeSql(
-        holder,
-        "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, visits int) WITH (shard_key = 'id')",
-        "INSERT INTO users VALUES (1, 'a', 0)");
-    executeSql(holder, "BEGIN", "UPDATE users SET visits = 1 WHERE id = 1");
-    var upsertOutcome = new AtomicReference<String>();
-    Future<?> upsert =
+        holder, "BEGIN ISOLATION LEVEL " + isolation, "UPDATE users SET visits = 1 WHERE id = 1");
+    var rivalOutcome = new AtomicReference<String>();
+    Future<?> rival =
         startWaiter(
             connection ->
-                upsertOutcome.set(
-                    Sql.tryExecuteSql(
-                        connection,
-                        "INSERT INTO users VALUES (2, 'a', 0) ON CONFLICT (email) DO UPDATE SET visits = 2")));
-    String updateOutcome = Sql.tryExecuteSql(holder, "UPDATE users SET email = 'a' WHERE id = 1");
+                rivalOutcome.set(
+                    tryExecuteSql(
+                        connection, "INSERT INTO users (id, email) VALUES " + rivalValues)));
+    String holderOutcome = tryExecuteSql(holder, holderSql);
     executeSql(holder, "COMMIT");
-    upsert.get();
+    rival.get();
 
-    assertThat(List.of(updateOutcome, upsertOutcome.get())).containsOnly("success");
+    assertThat(List.of(holderOutcome, rivalOutcome.get()))
+        .containsExactly("success", expectedOutcome);
+    assertThat(queryRows(holder, "SELECT email FROM users")).containsExactly(List.of("a"));
+    assertThat(queryRows(holder, "SELECT FROM users WHERE email = 'a'")).hasSize(1);
   }
 
+  /** The rival's row lock follows the former holder of the key, and so misses the new one. */
+  @Test
+  void globalKeyThatChangesItsRowBesideAWaitingInsertStaysUnique() throws Exception {
+    createUsers();
+    executeSql(
+        holder,
+        "TRUNCATE users",
+        "INSERT INTO users VALUES (%1$d, 'a', 0), (%1$d, 'b', 7)".formatted(bank.getKey(0)));
+    String update =
+        "UPDATE users SET email = '%s' WHERE id = " + bank.getKey(0) + " AND visits = %d";
+    executeSql(holder, "BEGIN", update.formatted("c", 0));
+    Future<?> rival =
+        startWaiter(
+            connection ->
+                tryExecuteSql(
+                    connection, "INSERT INTO users VALUES (%d, 'a')".formatted(bank.getKey(1))));
+    tryExecuteSql(holder, update.formatted("a", 7));
+    executeSql(holder, "COMMIT");
+    rival.get();
+
+    assertThat(queryLong(holder, "SELECT count(*) FROM users WHERE email || '' = 'a'")).isOne();
+  }
+
+  private void createUsers() throws SQLException {
+    executeSql(
+        holder,
+        "CREATE TABLE users (id int, email text UNIQUE, visits int) WITH (shard_key = 'id')",
+        "INSERT INTO users VALUES (1, 'a', 0)");
+  }
+
+  /** Line 0 matches no statement, and line 1 matches all. */
   private void createOrders() throws SQLException {
     executeSql(
         holder,

@@ -99,7 +99,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = SMALL_DIFFERENCES_JOURNAL, withExceptions = AssertionError.class)
   void upsertRejectsAKeyThatALaterRowFrees() throws SQLException, IOException {
     schema.executeOnBoth(
         "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",

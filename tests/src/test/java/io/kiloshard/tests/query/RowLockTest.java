@@ -104,6 +104,18 @@ class RowLockTest {
     assertThat(countLockedRows("tasks")).isEqualTo(rowCount);
   }
 
+  @Test
+  void sortedCursorLocksItsRowsAtItsFetch() throws SQLException {
+    String query = "SELECT id FROM tasks ORDER BY id DESC OFFSET 2";
+    List<List<String>> expected = Sql.queryRows(first, query);
+    Sql.executeSql(
+        first, "DECLARE c CURSOR FOR " + query + " FOR UPDATE", "INSERT INTO tasks VALUES (0, 0)");
+    assertThat(countLockedRows("tasks")).isZero();
+
+    assertThat(Sql.queryRows(first, "FETCH 100000 FROM c")).isEqualTo(expected);
+    assertThat(countLockedRows("tasks")).isEqualTo(expected.size() + 2);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"WHERE queue = 0 ORDER BY id", ""})
   void portalLocksOnlyTheFetchedRows(String clauses) throws SQLException {
@@ -176,7 +188,8 @@ class RowLockTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "DECLARE c CURSOR FOR SELECT * FROM jobs ORDER BY id FOR UPDATE",
+        "DECLARE c CURSOR FOR SELECT * FROM jobs ORDER BY id FOR UPDATE; FETCH 1 FROM c",
+        "DECLARE c CURSOR FOR SELECT * FROM jobs ORDER BY id LIMIT 5 FOR UPDATE",
         "DECLARE c CURSOR WITH HOLD FOR SELECT * FROM jobs FOR UPDATE",
         "DECLARE c CURSOR FOR WITH d AS (DELETE FROM keyless RETURNING id) TABLE d",
         "SELECT * FROM keyless ORDER BY id LIMIT 1 FOR UPDATE",

@@ -133,6 +133,19 @@ public final class ScatterPlan {
         results, statements.getRowComparator(), visibleColumnCount, range);
   }
 
+  /** Starts a locking query on each shard, which takes its snapshot and locks no row yet. */
+  public CompletableFuture<List<ShardResult>> openPortals(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters) {
+    ShardCall call =
+        createCall(parameters.withBinaryColumns(visibleColumnCount, columnCount), false, NO_LIMIT);
+    return gateway.scatterCall(buckets, _ -> call.withFetchSize(0));
+  }
+
+  /** Locks the rows of {@link #openPortals}, and returns {@code range} of them. */
+  public CompletableFuture<Result> mergePortals(List<ShardResult> portals, RowRange range) {
+    return OrderedLocks.lockRows(portals).thenCompose(results -> mergeResults(results, range));
+  }
+
   /** How an execution finds its rows, and the SQL that it sends, as EXPLAIN prints them. */
   public record Method(String name, List<String> queries) {
     Method(String name, String... queries) {

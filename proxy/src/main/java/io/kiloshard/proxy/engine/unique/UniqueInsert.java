@@ -269,11 +269,12 @@ record UniqueInsert(
           store.getSql().key().name(), _ -> store.getSql().createViolation(claim.keyValues()));
     }
 
-    /** DO UPDATE can free the key. A trigger could do that without returning a row. */
+    /** DO UPDATE can free the key. A BEFORE trigger could do that without returning a row. */
     private void recordHolder(ClaimStore store, Claim claim, String holder) {
       if (plan.text.getOnConflict() != null
           && updatesOnConflict()
-          && !plan.text.getTable().hasTrait(Table.Trait.TRIGGERS)) {
+          && !WriteReach.changesRowsBeforeUpsert(
+              context.getGateway().getCatalog(), plan.text.getTable())) {
         write.recordHolder(store, claim.digest(), holder);
       }
     }
