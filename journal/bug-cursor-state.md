@@ -17,7 +17,11 @@ an ISO text means the same under both.
 and the first Execute runs it. A FETCH with NOWAIT or SKIP LOCKED passed no fence, and so skipped the row of a transaction that had already released a row on another shard.
 It now passes them: `IsolationTest.fetchSkipsNoRowOfATransactionThatHasReleasedAnotherRow`.
 
-**Still open.** A portal that calls `nextval`, or locks rows of several shards with ORDER BY, LIMIT or a subquery, takes its snapshot at its first Execute. The latter needs
-a merge that locks each row only when it is fetched. `TransactionStateTest.sortedLockingPortalHasTheSnapshotOfItsBind` is expected to fail.
+**Sorted locks, subqueries and `nextval`.** These started at the first Execute, and their DECLARE got `0A000`. A `CursorOperator` now runs the plain reads and opens the portals of the last step, and leaves
+its locks and sequence calls to the fetch. A sorted query still locks all its rows in the first fetch, which gets `0A000` unless it asks for all.
 
-**Tests.** `TransactionStateTest.namedPortalHasTheSnapshotOfItsBind` and `lockingPortalHasTheSnapshotOfItsBind`, and `cursor-effects.sql` in `WriteScriptTest`.
+**Still open.** A portal that locks rows of several shards with LIMIT, or locks or calls `nextval` in a subquery, takes its snapshot at its first Execute. Its lock is a statement of its own, whose keys are unknown at Bind.
+Reading only the candidates at Bind would still return the rows that the transaction has changed since. `TransactionStateTest.limitedLockingPortalHasTheSnapshotOfItsBind` is expected to fail.
+
+**Tests.** `TransactionStateTest.namedPortalHasTheSnapshotOfItsBind`, `lockingPortalHasTheSnapshotOfItsBind`, `sortedLockingPortalHasTheSnapshotOfItsBind` and `portalThatCallsNextvalHasTheSnapshotOfItsBind`,
+`RowLockTest.sortedCursorLocksItsRowsAtItsFetch`, and `cursor-effects.sql` in `WriteScriptTest`.

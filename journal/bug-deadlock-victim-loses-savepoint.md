@@ -6,4 +6,4 @@
 
 **Fix.** A fetch fails alone as well. A victim without a request, or with one that is younger than the detector's interval, is left alone.
 
-**Test.** `WaitingWriteTest.victimOfDeadlockInSortedLockKeepsItsSavepoint`. The end of a wait during the detector's round has no test.
+**Tests.** `WaitingWriteTest.victimOfDeadlockInSortedLockKeepsItsSavepoint` and `victimWhoseWaitHasEndedKeepsItsSavepoint`.

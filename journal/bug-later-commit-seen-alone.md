@@ -48,9 +48,16 @@ Any other query of all buckets of a table with steady writes now reads a cut, su
 - **Holding commits for as long as the statement needs.** A model tester found that a slow UPDATE beside steady INSERTs then never ended, and that the INSERTs got `53300`. A hold for the order alone now ends after 250 ms,
   and a slower statement of several steps runs again without the check: `InterleavingTest.writeAfterASlowReadEndsBesideSteadyInserts`.
 
+## A slow query after a write
+
+A transaction cannot import a snapshot on a shard where it has written, so its cut held commits there, and the check was dropped after 250 ms. If no call of such a query reads a table that the transaction has written
+on the call's shard, the next attempt now reads exported snapshots on all shards, outside the transaction. It holds no commit, so it also ends a query of over 5 s, which got `40001`.
+The test is `InterleavingTest.slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne`.
+
 ## Limits
 
 - A write cannot import a snapshot, so a statement that reads for over 250 ms and then writes could be exact only by holding all commits on its tables for that long.
-  `InterleavingTest.slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne` is expected to fail.
+  The same holds for a read of the transaction's own writes, which no exported snapshot shows. Rejecting such attempts instead fails every one on busy tables.
+  `InterleavingTest.slowReadOfAWrittenTableSeesNoLaterCommitWithoutTheEarlierOne` is expected to fail.
 - Two commits that overlap in time have no order, so two readers can each see a different one alone. REPEATABLE READ has the same limit.
 - After a repeated statement has given up its cut to wait for a row, its later steps are not checked for order. Each further attempt could wait again, and end with `40001`.

@@ -12,6 +12,6 @@ Found by a model tester: `concurrency/limited_lock_skips_row_with_changed_key`.
 
 **Test.** `RowLockTest.rowThatChangesItsKeyIsStillTheFirst`.
 
-**Still open.** A model tester showed that a lock of several candidates skips a row that takes the key of a removed one, if another candidate of that call is locked. The reply does not say
-which keys it has locked, so `LimitedLock` tries none of them again (`WaitingWriteTest.limitedLockOfSeveralRowsFindsAReusedKey`, expected to fail). No fix was tried. Locking the call's rows again would
-evaluate the select list twice, and locking one at a time costs a round trip for each row. The lock could return the keys instead.
+**A reused key.** A model tester showed that a lock of several candidates skipped a row that took the key of a removed one, if another candidate of that call was locked. The reply did not say
+which keys it had locked. Each locked row now ends with its candidate's columns, and only the missing keys are tried again. Locking the call's rows again would
+evaluate the select list twice, and locking one at a time costs a round trip for each row. The test is `WaitingWriteTest.limitedLockOfSeveralRowsFindsAReusedKey`.

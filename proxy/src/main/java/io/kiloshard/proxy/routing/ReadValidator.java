@@ -167,6 +167,15 @@ final class ReadValidator {
   /** Cleared for an attempt whose cut would hold commits for too long. */
   boolean checksOrder = true;
 
+  /**
+   * Set for an attempt that reads exported snapshots also on the shards where its transaction has
+   * written, so that its cut holds no commit. It is rejected once it {@link #needsTransaction}.
+   */
+  boolean bypassesTransaction;
+
+  /** Whether a validated call of any attempt has written, or read its transaction's writes. */
+  boolean needsTransaction;
+
   /** Whether a reply may have shown commits out of order. */
   boolean hasOrderConflict;
 
@@ -184,6 +193,10 @@ final class ReadValidator {
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, int shardId, ShardCall call) {
     if (round.key.equals(UNVALIDATED_KEY)) {
       return null;
+    }
+    needsTransaction |= dependsOnTransaction(round.transaction, shardId, call.statement());
+    if (bypassesTransaction && needsTransaction) {
+      return CompletableFuture.failedFuture(new ReadConflictException());
     }
     if (round.scope != null) {
       if (round.isRedirected
@@ -248,6 +261,13 @@ final class ReadValidator {
     return round.scope;
   }
 
+  private static boolean dependsOnTransaction(
+      @Nullable Transaction transaction, int shardId, ShardStatement statement) {
+    return statement.access() != ShardStatement.Access.READ
+        || transaction != null
+            && transaction.hasWritten(shardId, statement.effects().getAccessedTables());
+  }
+
   /**
    * Tests whether a step that scans only its target continues the work of earlier steps on the same
    * rows. As in PostgreSQL, it may then see them newer than those steps did.
@@ -308,6 +328,7 @@ final class ReadValidator {
   /** Adopts the locks that earlier attempts needed: the writes of the one that got furthest. */
   void adoptLocks(ReadValidator previous) {
     locksExistingKeys = previous.locksExistingKeys;
+    needsTransaction = previous.needsTransaction;
     WriteLocks earlier = previous.earlierWriteLocks;
     earlierWriteLocks =
         earlier != null && earlier.supersedes(previous.writeLocks) ? earlier : previous.writeLocks;
@@ -604,8 +625,9 @@ final class ReadValidator {
     TableSet scopeEarlierTables = earlierTables;
     boolean isLastStep =
         current == null || !current.hasSeveralRounds() || writes && current.heldWriteMillis() == 0;
-    round.readsExport = !writes && exportedCut != null;
-    CompletableFuture<Cut> source = round.readsExport ? exportedCut : cut;
+    boolean readsCopy = !writes && exportedCut != null;
+    round.readsExport = readsCopy || bypassesTransaction;
+    CompletableFuture<Cut> source = readsCopy ? exportedCut : cut;
     if (writes && isLastStep && cut != null) {
       // The write can wait for a transaction whose commit another shard holds.
       List<Integer> writtenShardIds = round.shardIds.isEmpty() ? List.of(shardId) : round.shardIds;
@@ -662,7 +684,9 @@ final class ReadValidator {
                 id ->
                     isBrief
                         || current.writes()
-                        || transaction != null && transaction.hasWritten(id))
+                        || !bypassesTransaction
+                            && transaction != null
+                            && transaction.hasWritten(id))
             .collect(Collectors.toSet());
     var request =
         new CutRequest(

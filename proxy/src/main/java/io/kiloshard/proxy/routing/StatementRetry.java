@@ -27,6 +27,7 @@ final class StatementRetry<T> {
   private final TableSet ownTables;
   private int attemptCount;
   private boolean checksOrder = true;
+  private boolean bypassesTransaction;
   private boolean mayNeedCutOnlyForOrder;
   private @Nullable ReadValidator previousReads;
 
@@ -51,6 +52,7 @@ final class StatementRetry<T> {
     previousReads = statement.reads;
     statement.reads.enableRepetition();
     statement.reads.checksOrder = checksOrder;
+    statement.reads.bypassesTransaction = bypassesTransaction;
     return Futures.callSafely(attempt)
         .handle(
             (result, failure) -> {
@@ -101,7 +103,10 @@ final class StatementRetry<T> {
     boolean isSlowForOrder =
         checksOrder && mayNeedCutOnlyForOrder && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS;
     // A cut that must expire before the last step would only stall the writers.
-    if (needsLongHold && (isSlowForOrder || (plan.hasSeveralRounds() && reads.exceedsMaxHold()))) {
+    boolean holdsTooLong =
+        needsLongHold && (isSlowForOrder || (plan.hasSeveralRounds() && reads.exceedsMaxHold()));
+    bypassesTransaction = (bypassesTransaction || holdsTooLong) && !reads.needsTransaction;
+    if (holdsTooLong && !bypassesTransaction) {
       checksOrder = false;
       return null;
     }

@@ -181,6 +181,12 @@ public final class Transaction {
     return participant != null && participant.written;
   }
 
+  /** Whether it has written or locked one of {@code tables} on the shard. */
+  public boolean hasWritten(int shardId, TableSet tables) {
+    Participant participant = participants.get(shardId);
+    return participant != null && participant.writtenTables.intersects(tables);
+  }
+
   public boolean hasWrittenInReadWriteMode(int shardId) {
     Participant participant = participants.get(shardId);
     return participant != null && participant.hasWrittenInReadWriteMode;

@@ -131,18 +131,43 @@ class InterleavingTest {
     }
   }
 
-  /** Two locks stop the second step of the first attempt, and that of the second. */
+  @Test
+  void slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+    checkSlowStatementAfter(Bank.formatUpdate("accounts", firstKey, 0));
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-later-commit-seen-alone.md",
       withExceptions = AssertionError.class)
-  void slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+  void slowReadOfAWrittenTableSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+    checkSlowStatementAfter("DELETE FROM savings WHERE balance < 0 AND id = " + firstKey);
+  }
+
+  /** A query of over 5 s outlasts any cut that holds commits. */
+  @Test
+  void slowQueryAfterAWriteOfAnotherTableEndsBesideTransfers() throws Exception {
+    executeSql(holder, "SET statement_timeout = '25s'", "BEGIN", "UPDATE savings SET visits = 1");
+    bank.runBeside(
+        bank::transferBetweenAccounts,
+        1,
+        _ ->
+            assertThat(
+                    queryLong(
+                        holder,
+                        "SELECT sum(balance) FROM accounts WHERE id > (SELECT -count(pg_sleep(5.2)) FROM accounts WHERE id = %d)"
+                            .formatted(firstKey)))
+                .isZero());
+  }
+
+  /** Two locks stop the second step of the first attempt, and that of the second. */
+  private void checkSlowStatementAfter(String write) throws Exception {
     String query =
         "SELECT (SELECT balance FROM savings WHERE id = %d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %d)"
             .formatted(firstKey, secondKey);
     String lock = "BEGIN; LOCK " + holder.getSchema() + ".savings";
     queryLong(rival, query);
-    executeSql(rival, "BEGIN", Bank.formatUpdate("accounts", firstKey, 0));
+    executeSql(rival, "BEGIN", write);
     Thread.sleep(1000);
     try (Connection first = cluster.openShardConnection("shard-1");
         Connection second = cluster.openShardConnection("shard-1")) {

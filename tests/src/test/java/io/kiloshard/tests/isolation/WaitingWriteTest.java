@@ -371,6 +371,45 @@ class WaitingWriteTest {
     assertThat(queryLong(holder, "SELECT sum(balance) FROM accounts")).isEqualTo(2);
   }
 
+  /** The timeouts span the detector's rounds, so some end a wait after its last sample. */
+  @Test
+  void victimWhoseWaitHasEndedKeepsItsSavepoint() throws Exception {
+    int pairCount = 12;
+    executeSql(
+        holder,
+        "CREATE TABLE slots (id int, pair int, PRIMARY KEY (id, pair)) WITH (shard_key = 'id')",
+        "INSERT INTO slots SELECT id, pair FROM unnest(ARRAY[%d, %d]) id, generate_series(0, %d) pair"
+            .formatted(bank.getKey(0), bank.getKey(1), pairCount - 1));
+    String lock = "SELECT FROM slots WHERE id = %d AND pair = %d FOR UPDATE";
+    var barrier = new CyclicBarrier(2 * pairCount);
+    List<Future<?>> clients =
+        IntStream.range(0, 2 * pairCount)
+            .<Future<?>>mapToObj(
+                index ->
+                    bank.startTask(
+                        index,
+                        connection -> {
+                          int pair = index / 2;
+                          executeSql(
+                              connection,
+                              "BEGIN",
+                              lock.formatted(bank.getKey(index % 2), pair),
+                              "SET lock_timeout = " + (300 + 50 * pair),
+                              "SAVEPOINT nested");
+                          barrier.await();
+                          assertThat(
+                                  tryExecuteSql(
+                                      connection, lock.formatted(bank.getKey(1 - index % 2), pair)))
+                              .isIn("40P01", "55P03");
+                          barrier.await();
+                          Thread.sleep(500);
+                          executeSql(connection, "ROLLBACK TO nested", "COMMIT");
+                        }))
+            .toList();
+
+    assertThat(clients).allSatisfy(Future::get);
+  }
+
   private void waitForQueuedStatement(long ageMillis) {
     Polling.waitUntil(
         "a statement has waited in an agent for " + ageMillis + " ms",
