@@ -40,4 +40,8 @@ uses a backend of its own as before. The deadlock detector finds the holders on 
 Moving a lock to the shared backend after a wait was rejected, because the next waiter would get it in between. Prepared transactions would outlive a restart.
 
 - **Test.** `LostAdvisoryLockTest`.
-- **Limit.** 1,600 locks by default. Waiting requests, and locks that were granted after a wait, still share 46 backends (`LostAdvisoryLockTest.moreRequestsThanBackendsCanWait`).
+- **Limit.** 1,600 locks by default. Waiting requests, and locks that were granted after a wait, still share 46 backends.
+
+A request beyond those got `53300` after 5 s. The proxy now repeats it for as long as `pg_locks` shows a conflicting holder (`LostAdvisoryLockTest.moreRequestsThanBackendsCanWait`).
+
+Each holder's check was an exchange of its own on the shared backend. A model tester measured 3.3 s for them, against the lease of 3.5 s. The checks that wait together now share one exchange.

@@ -12,6 +12,7 @@ Found by model testers: `truncated_unique_key_always_gets_40001`, `reference_wri
 
 **Cost.** Such a parameter needs one more round trip when its statement is prepared. In a transaction that has written, the failed first attempt aborts the transaction, so `pg_typeof($1)` still gets `42P18` there. A cast avoids it.
 
-**Limit.** The upsert can still succeed if the table has a trigger, or an earlier row has the holder's shard key. The stored keys are unique either way. `OpenDifferencesTest` shows it.
+**Limit.** The upsert can still succeed if a BEFORE trigger assigns the key or changes other rows of the table, or if an earlier row has the holder's shard key. The stored keys are unique either way.
+At first any trigger disabled the check (`OpenDifferencesTest.upsertRejectsAKeyThatALaterRowFrees`).
 
 **Still open.** A WITH query that writes a reference table gets `42601` inside outer parentheses. A model tester found it; no fix was tried. `OpenDifferencesTest` has this and the `42P18`.

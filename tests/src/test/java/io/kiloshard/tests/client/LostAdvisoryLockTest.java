@@ -15,10 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostAdvisoryLockTest {
   private static final int LOCK_KEY = 918_273;
@@ -90,9 +88,6 @@ class LostAdvisoryLockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-advisory-lock-two-holders.md",
-      withExceptions = RejectedExecutionException.class)
   void moreRequestsThanBackendsCanWait() throws Exception {
     var connections = new ArrayList<Connection>();
     var waits = new ArrayList<Future<String>>();
@@ -116,9 +111,6 @@ class LostAdvisoryLockTest {
     }
     for (Connection connection : connections) {
       connection.close();
-    }
-    if (sqlStates.contains("53300")) {
-      throw new RejectedExecutionException("a waiting request got 53300");
     }
     assertThat(sqlStates).containsOnly("");
   }
