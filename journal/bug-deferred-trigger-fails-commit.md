@@ -12,7 +12,11 @@ shard.
 
 **Rejected.** Leaving them to PREPARE keeps PostgreSQL's exact order, but brings back [the waits beside prepared parts](bug-deferred-check-inside-commit.md). Trying the immediate form in a savepoint first would run the triggers twice.
 
-**Difference.** On several shards, those triggers run before checks that were queued earlier, and one that fires another runs it at once. PostgreSQL has no command that fires deferred triggers as COMMIT does.
-`InterleavingTest.deferredCheckPrecedesALaterTriggerOnSeveralShards` is expected to fail.
+**Order.** At first every deferrable trigger that writes ran before the checks that were queued earlier. Now only those do whose writes can queue a deferred event: the target has a trigger, partitions,
+a foreign key action or a deferrable constraint that the write can fire. All others keep their position in the queue. The catalog does not list exclusion constraints, so a deferrable one on the target of a foreign key
+is checked at such a trigger's INSERT.
 
-**Test.** `InterleavingTest.deferredTriggerMayInsertAChildBeforeItsParent`.
+**Difference.** On several shards, the remaining triggers still run first, and one that fires another runs it at once. PostgreSQL has no command that fires deferred triggers as COMMIT does, and SET CONSTRAINTS cannot
+separate a constraint's queued events from its new ones. `InterleavingTest.deferredCheckPrecedesALaterTriggerThatQueuesChecks` is expected to fail.
+
+**Tests.** `InterleavingTest.deferredTriggerMayInsertAChildBeforeItsParent` and `deferredCheckPrecedesALaterTriggerOnSeveralShards`.

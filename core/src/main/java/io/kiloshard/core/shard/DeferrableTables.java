@@ -1,16 +1,24 @@
 package io.kiloshard.core.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableAccess;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.WriteRules;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Caches the tables whose writes can run checks at COMMIT. Confined to one event loop. */
 public final class DeferrableTables {
+  private record TriggerName(TableName table, String name) {}
+
   private @Nullable Catalog cachedCatalog;
   private TableSet tables = TableSet.EMPTY;
-  private List<Table> tablesWithWritingTriggers = List.of();
+  private List<TriggerName> writingTriggers = List.of();
 
   public TableSet find(Catalog catalog) {
     adoptCatalog(catalog);
@@ -18,17 +26,15 @@ public final class DeferrableTables {
   }
 
   /**
-   * Returns each deferrable trigger on {@code written} that writes, as {@code schema.name} without
-   * quotes. After SET CONSTRAINTS ALL IMMEDIATE, the checks of their writes would run earlier than
-   * in a COMMIT.
+   * Returns each deferrable trigger on {@code written} whose writes can queue deferred checks, as
+   * {@code schema.name} without quotes. After SET CONSTRAINTS ALL IMMEDIATE, those checks would run
+   * earlier than in a COMMIT.
    */
   public List<String> listWritingTriggers(Catalog catalog, TableSet written) {
     adoptCatalog(catalog);
-    return tablesWithWritingTriggers.stream()
-        .filter(table -> written.intersects(TableSet.of(List.of(table.name()))))
-        .flatMap(
-            table ->
-                listTriggerNames(table).stream().map(name -> table.name().schema() + '.' + name))
+    return writingTriggers.stream()
+        .filter(trigger -> written.intersects(TableSet.of(List.of(trigger.table()))))
+        .map(trigger -> trigger.table().schema() + '.' + trigger.name())
         .toList();
   }
 
@@ -39,19 +45,48 @@ public final class DeferrableTables {
       List<Table> deferrable =
           catalog.tables().stream().filter(Table::hasDeferrableConstraints).toList();
       tables = TableSet.of(deferrable.stream().map(Table::name).toList());
-      tablesWithWritingTriggers =
-          deferrable.stream().filter(table -> !listTriggerNames(table).isEmpty()).toList();
+      writingTriggers =
+          deferrable.stream().flatMap(table -> findWritingTriggers(catalog, table)).toList();
     }
   }
 
-  private static List<String> listTriggerNames(Table table) {
+  private static Stream<TriggerName> findWritingTriggers(Catalog catalog, Table table) {
     WriteRules rules = table.writeRules();
     return rules == null
-        ? List.of()
+        ? Stream.empty()
         : rules.triggers().stream()
             .filter(
-                trigger -> trigger.deferrableName() != null && !trigger.access().writes().isEmpty())
-            .map(WriteRules.Trigger::deferrableName)
-            .toList();
+                trigger ->
+                    trigger.deferrableName() != null && mayQueueChecks(catalog, trigger.access()))
+            .map(
+                trigger -> new TriggerName(table.name(), requireNonNull(trigger.deferrableName())));
+  }
+
+  private static boolean mayQueueChecks(Catalog catalog, TableAccess access) {
+    for (TableName name : access.writes()) {
+      Table target = catalog.findTable(name).orElse(null);
+      boolean onlyInserts = !access.reads().contains(name);
+      if (target == null
+          || target.hasTrait(Table.Trait.TRIGGERS)
+          || target.hasTrait(Table.Trait.PARTITIONED)
+          || (onlyInserts
+              ? target.hasDeferrableConstraints() && !isOnlyReferenced(catalog, target)
+              : target.hasDeferrableConstraints() || target.hasCascades())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Tests for the target of a foreign key that has no foreign key or deferrable key itself. */
+  private static boolean isOnlyReferenced(Catalog catalog, Table table) {
+    return List.of().equals(table.foreignKeys())
+        && table.writeRules() != null
+        && table.writeRules().deferrableKeys().isEmpty()
+        && catalog.tables().stream()
+            .map(Table::foreignKeys)
+            .filter(Objects::nonNull)
+            .flatMap(List::stream)
+            .anyMatch(key -> key.target().equals(table.name()));
   }
 }

@@ -598,13 +598,22 @@ class InterleavingTest {
   }
 
   @Test
+  void deferredCheckPrecedesALaterTriggerOnSeveralShards() throws SQLException {
+    checkOrderOfDeferredCheck("PRIMARY KEY");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bug-deferred-trigger-fails-commit.md",
       withExceptions = AssertionError.class)
-  void deferredCheckPrecedesALaterTriggerOnSeveralShards() throws SQLException {
+  void deferredCheckPrecedesALaterTriggerThatQueuesChecks() throws SQLException {
+    checkOrderOfDeferredCheck("PRIMARY KEY REFERENCES accounts INITIALLY DEFERRED");
+  }
+
+  private void checkOrderOfDeferredCheck(String parentConstraints) throws SQLException {
     executeSql(
         holder,
-        "CREATE TABLE parents (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        "CREATE TABLE parents (id int %s) WITH (shard_key = 'id')".formatted(parentConstraints),
         "CREATE TABLE children (id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED) WITH (shard_key = 'id')",
         "CREATE FUNCTION insert_parent() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO parents (id) VALUES (NEW.id); RETURN NULL; END'",
         "CREATE CONSTRAINT TRIGGER insert_parent AFTER UPDATE ON savings DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION insert_parent()",
