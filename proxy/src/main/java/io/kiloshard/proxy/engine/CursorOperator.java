@@ -6,8 +6,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** An operator that may be able to take its snapshots before its row locks and sequence calls. */
 interface CursorOperator extends Operator {
-  /** Tests whether the operator neither locks nor writes. */
-  boolean isPlainRead();
+  /** Tests whether the operator is known to neither lock nor write. */
+  default boolean isPlainRead() {
+    return false;
+  }
 
   boolean canOpenCursor();
 

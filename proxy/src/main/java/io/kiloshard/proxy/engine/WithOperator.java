@@ -23,11 +23,6 @@ record WithOperator(List<CompiledBinding> bindings, Operator body, IntermediateM
   }
 
   @Override
-  public boolean isPlainRead() {
-    return hasOnlyPlainInputs() && body instanceof CursorOperator last && last.isPlainRead();
-  }
-
-  @Override
   public boolean canOpenCursor() {
     return hasOnlyPlainInputs() && body instanceof CursorOperator last && last.canOpenCursor();
   }
