@@ -26,7 +26,8 @@ record AlternativesOperator(List<Operator> plans) implements CursorOperator {
   @Override
   public CompletableFuture<Result> openCursor(
       QueryContext context, Parameters parameters, int maxBytes) {
-    return executePlan(0, plan -> ((CursorOperator) plan).openCursor(context, parameters, maxBytes));
+    return executePlan(
+        0, plan -> ((CursorOperator) plan).openCursor(context, parameters, maxBytes));
   }
 
   @Override
