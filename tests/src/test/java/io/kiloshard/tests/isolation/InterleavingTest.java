@@ -131,18 +131,43 @@ class InterleavingTest {
     }
   }
 
-  /** Two locks stop the second step of the first attempt, and that of the second. */
+  @Test
+  void slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+    checkSlowStatementAfter(Bank.formatUpdate("accounts", firstKey, 0));
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-later-commit-seen-alone.md",
       withExceptions = AssertionError.class)
-  void slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+  void slowReadOfAWrittenTableSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+    checkSlowStatementAfter("DELETE FROM savings WHERE balance < 0 AND id = " + firstKey);
+  }
+
+  /** A query of over 5 s outlasts any cut that holds commits. */
+  @Test
+  void slowQueryAfterAWriteOfAnotherTableEndsBesideTransfers() throws Exception {
+    executeSql(holder, "SET statement_timeout = '25s'", "BEGIN", "UPDATE savings SET visits = 1");
+    bank.runBeside(
+        bank::transferBetweenAccounts,
+        1,
+        _ ->
+            assertThat(
+                    queryLong(
+                        holder,
+                        "SELECT sum(balance) FROM accounts WHERE id > (SELECT -count(pg_sleep(5.2)) FROM accounts WHERE id = %d)"
+                            .formatted(firstKey)))
+                .isZero());
+  }
+
+  /** Two locks stop the second step of the first attempt, and that of the second. */
+  private void checkSlowStatementAfter(String write) throws Exception {
     String query =
         "SELECT (SELECT balance FROM savings WHERE id = %d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %d)"
             .formatted(firstKey, secondKey);
     String lock = "BEGIN; LOCK " + holder.getSchema() + ".savings";
     queryLong(rival, query);
-    executeSql(rival, "BEGIN", Bank.formatUpdate("accounts", firstKey, 0));
+    executeSql(rival, "BEGIN", write);
     Thread.sleep(1000);
     try (Connection first = cluster.openShardConnection("shard-1");
         Connection second = cluster.openShardConnection("shard-1")) {
@@ -573,13 +598,22 @@ class InterleavingTest {
   }
 
   @Test
+  void deferredCheckPrecedesALaterTriggerOnSeveralShards() throws SQLException {
+    checkOrderOfDeferredCheck("PRIMARY KEY");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bug-deferred-trigger-fails-commit.md",
       withExceptions = AssertionError.class)
-  void deferredCheckPrecedesALaterTriggerOnSeveralShards() throws SQLException {
+  void deferredCheckPrecedesALaterTriggerThatQueuesChecks() throws SQLException {
+    checkOrderOfDeferredCheck("PRIMARY KEY REFERENCES accounts INITIALLY DEFERRED");
+  }
+
+  private void checkOrderOfDeferredCheck(String parentConstraints) throws SQLException {
     executeSql(
         holder,
-        "CREATE TABLE parents (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        "CREATE TABLE parents (id int %s) WITH (shard_key = 'id')".formatted(parentConstraints),
         "CREATE TABLE children (id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED) WITH (shard_key = 'id')",
         "CREATE FUNCTION insert_parent() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO parents (id) VALUES (NEW.id); RETURN NULL; END'",
         "CREATE CONSTRAINT TRIGGER insert_parent AFTER UPDATE ON savings DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION insert_parent()",
