@@ -15,23 +15,28 @@ record ChooseRouteOperator(
     RouteOperator route,
     DeferredOperator distributed,
     boolean hasRowSideEffects,
-    boolean readsLatestRows)
+    boolean readsLatestRows,
+    boolean readsSettings)
     implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     int bucket = route.findBucket(parameters);
-    boolean fetchesOnDemand =
-        (hasRowSideEffects || readsLatestRows && bucket != BucketResolver.MANY_BUCKETS)
-            && context.getFetchSize() != QueryContext.ALL_ROWS;
+    boolean isPartialFetch = context.getFetchSize() != QueryContext.ALL_ROWS;
     if (bucket == BucketResolver.MANY_BUCKETS) {
       return distributed
           .loadOperator(context)
           .thenCompose(
               operator ->
-                  fetchesOnDemand
+                  isPartialFetch && hasRowSideEffects
                       ? openLockingCursor(operator, context, parameters)
-                      : operator.execute(context, parameters));
+                      : mayOutlastInputs(context)
+                              && operator instanceof ScatterOperator scatter
+                              && scatter.returnsUnmergedRows(parameters)
+                          ? scatter.openUnsortedCursor(context, parameters)
+                          : operator.execute(context, parameters));
     }
+    boolean fetchesOnDemand =
+        isPartialFetch && (hasRowSideEffects || readsLatestRows) || mayOutlastInputs(context);
     ShardCall call = route.createCall(context, parameters);
     return route.executeOnBucket(
         context, bucket, fetchesOnDemand ? call.withFetchSize(context.getFetchSize()) : call);
@@ -49,6 +54,18 @@ record ChooseRouteOperator(
             ? distributed.getOperator(context)
             : route)
         .explain(context, parameters);
+  }
+
+  /**
+   * Tests for a cursor whose rows can depend on the transaction's next statements. Fetching on
+   * demand pins a backend, so it is not done for a driver's read of only the first row, nor for
+   * settings unless the cursor is opened without a fetch.
+   */
+  private boolean mayOutlastInputs(QueryContext context) {
+    long fetchSize = context.getFetchSize();
+    return (readsLatestRows && fetchSize != 1 && fetchSize != QueryContext.ALL_ROWS
+            || readsSettings && fetchSize == 0)
+        && context.getGateway().findAutocommitSession().isEmpty();
   }
 
   /** Leaves no row locked before the client has fetched it, or fails with 0A000. */

@@ -81,7 +81,8 @@ final class PlanCompiler {
               (RouteOperator) compileNode(node.route()),
               new DeferredOperator(engine, node.distributed()),
               node.hasRowSideEffects(),
-              node.readsLatestRows());
+              node.readsLatestRows(),
+              node.readsSettings());
       case RowSourceNode node -> new ScatterOperator(node, LimitClause.ALL);
       case LimitNode node -> new ScatterOperator(node.input(), node.range());
       case LockRowsNode node ->

@@ -168,6 +168,12 @@ final class ScatterOperator implements CursorOperator {
                         maxBytes)));
   }
 
+  /** Tests whether the result is the shards' rows, in any order and without a limit. */
+  boolean returnsUnmergedRows(Parameters parameters) {
+    return canFetchOnDemand(parameters)
+        && resolveRange(range, parameters).limit() == ScatterPlan.NO_LIMIT;
+  }
+
   CompletableFuture<Result> openUnsortedCursor(QueryContext context, Parameters parameters) {
     var call =
         new ShardCall(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.BusyPoller;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.session.Session;
 import io.kiloshard.proxy.session.SessionClient;
@@ -142,6 +143,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   @Override
+  public CompletableFuture<Result> spoolResult(Result result) {
+    return createSpool().spoolResult(result);
+  }
+
+  private ResultSpool createSpool() {
+    return new ResultSpool(getEventLoop(), context.spoolStorage());
+  }
+
+  @Override
   public void startCopyIn(boolean isBinary, int columnCount) {
     if (channel.isActive()) {
       copyStream.startCopyIn(isBinary, columnCount);
@@ -246,12 +256,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
               var activity = new ActivityTracker(this, session, context.metrics());
               var protocol =
                   new QueryProtocol(
-                      session,
-                      input,
-                      output,
-                      copyStream,
-                      activity,
-                      () -> new ResultSpool(getEventLoop(), context.spoolStorage()));
+                      session, input, output, copyStream, activity, this::createSpool);
               established = new Established(session, protocol, activity);
               protocol.reportSettings();
               BackendMessages.writeBackendKeyData(

@@ -1,9 +1,11 @@
 package io.kiloshard.proxy.frontend;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SpoolFile;
+import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.transport.Futures;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,17 @@ final class ResultSpool implements Result.Continuation {
   Result wrapResult(Result result) {
     source = result.continuation();
     return source == null ? result : new Result(result.rows(), result.commandTag(), this);
+  }
+
+  /** As {@link #wrapResult}, once the result has ended or the file has no space. */
+  CompletableFuture<Result> spoolResult(Result result) {
+    Result wrapped = wrapResult(result);
+    readAhead = new CompletableFuture<>();
+    spoolNextBatch(new CompletableFuture<>());
+    return Results.cleanUpOnFailure(
+            readAhead.thenCompose(_ -> heldBatch != null ? heldBatch : completedFuture(result)),
+            this::close)
+        .thenApply(_ -> wrapped);
   }
 
   /** Reads ahead from {@link #STALL_MILLIS} on, until {@code writable} completes. Returns it. */

@@ -115,7 +115,9 @@ final class Dispatcher {
   private boolean needsTransaction(int shardId, ShardCall call) {
     return transaction != null
         && !round.readsExport
-        && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
+        && (call.statement().access() != Access.READ
+            || round.staysInTransaction
+            || transaction.affectsReads(shardId));
   }
 
   private CompletableFuture<Optional<Result>> executeWithPortal(

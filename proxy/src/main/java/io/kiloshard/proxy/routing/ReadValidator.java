@@ -68,6 +68,9 @@ final class ReadValidator {
     /** Whether the round reads an exported snapshot, and so must run outside the transaction. */
     boolean readsExport;
 
+    /** Whether the round opens portals that must see the transaction's later writes. */
+    boolean staysInTransaction;
+
     /** Set if the round must agree only with itself. */
     private @Nullable ReadValidator ownValidator;
 
@@ -194,7 +197,10 @@ final class ReadValidator {
     if (round.key.equals(UNVALIDATED_KEY)) {
       return null;
     }
-    needsTransaction |= dependsOnTransaction(round.transaction, shardId, call.statement());
+    round.staysInTransaction = round.transaction != null && call.rowLimit() != 0;
+    needsTransaction |=
+        round.staysInTransaction
+            || dependsOnTransaction(round.transaction, shardId, call.statement());
     if (bypassesTransaction && needsTransaction) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
@@ -684,6 +690,7 @@ final class ReadValidator {
                 id ->
                     isBrief
                         || current.writes()
+                        || round.staysInTransaction
                         || !bypassesTransaction
                             && transaction != null
                             && transaction.hasWritten(id))

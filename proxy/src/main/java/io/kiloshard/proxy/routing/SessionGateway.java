@@ -4,12 +4,15 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.ReadPlan;
@@ -41,6 +44,11 @@ public final class SessionGateway extends RoutingGateway {
   public interface ReplyListener {
     void recordReply(int shardId, int byteCount);
   }
+
+  /** Does nothing but carry the session's settings to a backend. */
+  public static final ShardCall APPLY_SETTINGS =
+      ShardCall.ofText(ShardStatement.Access.READ, "SELECT WHERE false")
+          .withEffects(Effects.READS_SETTINGS);
 
   private final ShardClient client;
   private final long sessionId;
@@ -281,6 +289,28 @@ public final class SessionGateway extends RoutingGateway {
             expected);
   }
 
+  /** Returns the portals that the current statement has left open so far. */
+  public OpenPortals getOpenPortals() {
+    return statement.getOpenPortals();
+  }
+
+  /** Gives the current settings to those of {@code shardIds} whose backend may have others. */
+  public CompletableFuture<?> applySettings(List<Integer> shardIds) {
+    List<Integer> outdatedIds =
+        transaction == null
+            ? List.of()
+            : transaction.listShardsWithOtherSettings(shardIds, settings);
+    // A call with a fetch size runs inside the transaction, also on a shard that it has only read.
+    return outdatedIds.isEmpty()
+        ? CompletableFuture.allOf()
+        : executeOnShards(outdatedIds, APPLY_SETTINGS.withFetchSize(1));
+  }
+
+  /** See {@link Transaction#takeChangedTables}. */
+  public TableSet takeChangedTables() {
+    return transaction == null ? TableSet.EMPTY : transaction.takeChangedTables();
+  }
+
   /** Commits the transaction, if any. It has ended afterwards, also when the future fails. */
   public CompletableFuture<Void> commit() {
     return endTransaction(Transaction::commit);
@@ -342,6 +372,9 @@ public final class SessionGateway extends RoutingGateway {
     replyListener.recordReply(shardId, reply.rows().length());
     statement.statistics.recordReply(shardId, reply.rows().rowCount());
     statement.isMultiRound = true;
+    if (reply.portalId() != 0) {
+      statement.recordPortal(shardId, owner != null && owner.equals(transaction), rowLimit != 0);
+    }
     statement.forwardNotices(reply.notices(), noticeConsumer);
     return new Result(
         reply.rows(),

@@ -46,6 +46,9 @@ final class StatementState {
   /** Completes once validation has rejected a write, so that the others need not wait for rows. */
   final CompletableFuture<Void> rejection = new CompletableFuture<>();
 
+  private final BitSet portalShardIds = new BitSet(0);
+  private boolean hasReadAhead;
+
   private List<SqlException> previousNotices = List.of();
 
   StatementState(SessionGateway session, @Nullable ReadPlan readPlan) {
@@ -71,6 +74,17 @@ final class StatementState {
 
   private static List<String> listMessages(List<SqlException> notices) {
     return notices.stream().map(SqlException::getMessage).toList();
+  }
+
+  void recordPortal(int shardId, boolean isInSessionTransaction, boolean isOnDemand) {
+    if (isInSessionTransaction) {
+      portalShardIds.set(shardId);
+    }
+    hasReadAhead |= !isInSessionTransaction || !isOnDemand;
+  }
+
+  OpenPortals getOpenPortals() {
+    return new OpenPortals(portalShardIds.stream().boxed().toList(), hasReadAhead);
   }
 
   /** Fails the slow writes with a {@link ReadConflictException}. */

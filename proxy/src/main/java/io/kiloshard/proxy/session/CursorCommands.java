@@ -3,7 +3,6 @@ package io.kiloshard.proxy.session;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
@@ -15,7 +14,6 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.RoutineCalls;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ViewExpander;
-import io.kiloshard.sql.syntax.Parser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -77,14 +75,8 @@ final class CursorCommands {
 
   /** Tests for a function, also in a view, that would see or make changes after the DECLARE. */
   private static boolean callsVolatileFunction(Session session, Analysis analysis) {
-    Catalog catalog = analysis.catalog();
-    List<String> searchPath = session.getSearchPath();
-    String sql = ViewExpander.expandForAnalysis(analysis, catalog, searchPath).sql();
     RoutineCalls calls =
-        sql.equals(analysis.sql())
-            ? analysis.routineCalls()
-            : Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath)
-                .routineCalls();
+        ViewExpander.analyzeExpansion(analysis, session.getSearchPath()).routineCalls();
     return calls.readsLatestRows() || calls.writesTables();
   }
 

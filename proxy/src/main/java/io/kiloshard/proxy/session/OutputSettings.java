@@ -89,9 +89,20 @@ final class OutputSettings {
     }
   }
 
+  /**
+   * Tests whether the text of the built-in type {@code typeOid} depends on setting {@code name}.
+   */
+  static boolean affectsType(String name, int typeOid) {
+    return TYPES_BY_SETTING.getOrDefault(name, _ -> false).test(typeOid);
+  }
+
+  static boolean isOutputSetting(String name) {
+    return TYPES_BY_SETTING.containsKey(name);
+  }
+
   private static boolean dependsOnSetting(UserTypes types, int typeOid, String name) {
     return BinaryOidRewriter.isAnonymousRecord(typeOid)
-        || Objects.requireNonNull(TYPES_BY_SETTING.get(name)).test(typeOid)
+        || affectsType(name, typeOid)
         || Arrays.stream(types.getLayout(typeOid).partOids())
             .anyMatch(partOid -> dependsOnSetting(types, partOid, name));
   }

@@ -12,6 +12,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.engine.PartialFetchException;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
@@ -50,6 +51,13 @@ public final class Portal {
   private final PortalMemory memory;
   private State state = State.NEW;
   private @Nullable OutputSettings outputSettings;
+
+  /** Null unless the transaction's later statements can affect unread rows. */
+  private @Nullable CursorInputs inputs;
+
+  /** The error of each fetch, if the rows that a commit has kept are outdated. */
+  private @Nullable SqlException missedChange;
+
   private boolean isDetached;
   private RowBatch bufferedRows = RowBatch.EMPTY;
   private String commandTag = "";
@@ -244,14 +252,52 @@ public final class Portal {
       session.setFetchSize(statement.returnsRows() ? rowLimit : QueryContext.ALL_ROWS);
       Result ready = groupResult;
       groupResult = null;
+      CompletableFuture<Result> batch =
+          ready != null ? completedFuture(ready) : statement.execute(session, parameters);
       return reader.awaitBatch(
-          ready != null ? completedFuture(ready) : statement.execute(session, parameters));
+          rowLimit == QueryContext.ALL_ROWS
+              ? batch
+              : batch.thenApply(result -> trackInputs(result, rowLimit)));
     }
     if (state != State.READY || statement.pinDescription().fields() == null) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run again");
     }
-    return session.runStatement(() -> completedFuture(reader.takeBatch()));
+    return session.runStatement(
+        () -> {
+          CompletableFuture<?> prepared = prepareFetch();
+          SqlException error = missedChange;
+          if (error != null) {
+            missedChange = isDetached ? error : null;
+            throw error;
+          }
+          return prepared.thenApply(_ -> reader.takeBatch());
+        });
+  }
+
+  private Result trackInputs(Result firstBatch, long rowLimit) {
+    if (statement.returnsRows()
+        && (rowLimit == 0
+            || firstBatch.continuation() != null
+            || firstBatch.rows().rowCount() > rowLimit)) {
+      inputs = new CursorInputs(session, statement.getText());
+    }
+    return firstBatch;
+  }
+
+  /** Brings the current settings to the shards' portals, or else sets {@link #missedChange}. */
+  private CompletableFuture<?> prepareFetch() {
+    if (inputs == null) {
+      return DONE;
+    }
+    missedChange = inputs.findMissedChange(session);
+    return missedChange != null || continuation == null ? DONE : inputs.applySettings(session);
+  }
+
+  void recordChanges(TableSet tables) {
+    if (inputs != null) {
+      inputs.recordChanges(tables);
+    }
   }
 
   CompletableFuture<Void> close() {
@@ -261,19 +307,30 @@ public final class Portal {
     return continuation == null ? DONE : takeContinuation().close();
   }
 
-  /** Lets a holdable cursor outlive its transaction, by buffering the rows that depend on it. */
+  /** Lets a holdable cursor outlive its transaction, by evaluating its remaining rows. */
   CompletableFuture<?> bufferRemainingRows() {
-    if (isDetached || continuation == null || !session.getGateway().isInTransaction()) {
+    return isDetached || state != State.READY
+        ? DONE
+        : session.runStatement(this::prepareFetch).thenCompose(_ -> readRemainingRows());
+  }
+
+  /** Outside a transaction, the rows for which the spool has no space can go on streaming. */
+  private CompletableFuture<?> readRemainingRows() {
+    if (continuation == null) {
       return DONE;
     }
     startLoading();
     var remainder = new Result(bufferedRows, commandTag, takeContinuation());
-    return new RowReader(0, null).awaitBatch(Results.collectRows(remainder, MAX_HOLDABLE_BYTES));
+    return new RowReader(0, null)
+        .awaitBatch(
+            session.getGateway().isInTransaction()
+                ? Results.collectRows(remainder, MAX_HOLDABLE_BYTES)
+                : session.getClient().spoolResult(remainder));
   }
 
   /**
-   * Buffers the rows of a cursor that streams from transactions of its own, which releases their
-   * table locks. One with too many rows goes on streaming.
+   * Buffers the rows of a cursor that the spool had no space for, which releases the table locks of
+   * its own transactions. One with too many rows goes on streaming.
    */
   CompletableFuture<?> prefetchRows() {
     if (!isHoldable || state != State.READY || continuation == null || !isDetached) {
@@ -287,6 +344,7 @@ public final class Portal {
   /** Called for a holdable cursor once its transaction has committed. */
   void detachFromTransaction() {
     isDetached = true;
+    inputs = null;
   }
 
   private void startLoading() {
@@ -384,6 +442,9 @@ public final class Portal {
       }
       if (continuation == null) {
         memory.releaseReplies();
+        if (rowLimit > 0 && bufferedRows.rowCount() == 0) {
+          inputs = null;
+        }
       }
       try {
         memory.recordBuffer(bufferedRows.rowCount() == 0 ? 0 : bufferedRows.data().length);

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.HashMap;
@@ -115,6 +116,13 @@ public final class PortalRegistry {
     if (!values.equals(recordedValues)) {
       recordedValues = values;
       namedPortals.values().forEach(portal -> portal.recordSettings(values));
+    }
+  }
+
+  /** Tells the cursors the tables that the previous statement may have changed. */
+  void recordChanges(TableSet tables) {
+    if (!tables.isEmpty() && !namedPortals.isEmpty()) {
+      namedPortals.values().forEach(portal -> portal.recordChanges(tables));
     }
   }
 

@@ -6,11 +6,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
-import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.routing.SessionGateway;
@@ -33,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL-level state of one client connection. It is confined to the connection's event loop. */
 public final class Session implements QueryContext {
-
-  private static final ShardCall APPLY_SETTINGS =
-      ShardCall.ofText(ShardStatement.Access.READ, "SELECT").withEffects(Effects.READS_SETTINGS);
 
   private static final int MAX_STALE_CATALOG_RETRIES = 20;
 
@@ -363,7 +357,7 @@ public final class Session implements QueryContext {
     List<Integer> shardIds = gateway.listShardsWithOtherSettings(getSettings());
     return shardIds.isEmpty()
         ? CompletableFuture.allOf()
-        : runStatement(() -> gateway.executeOnShards(shardIds, APPLY_SETTINGS));
+        : runStatement(() -> gateway.executeOnShards(shardIds, SessionGateway.APPLY_SETTINGS));
   }
 
   /** Throws if the running statement has been cancelled or the client has disconnected. */
@@ -380,6 +374,7 @@ public final class Session implements QueryContext {
 
     gateway.setSettings(getSettings());
     portals.recordSettings(getSettingValues());
+    portals.recordChanges(gateway.takeChangedTables());
     // The first retry may follow a change that preceded the statement.
     return gateway.runStatement(
         () -> {

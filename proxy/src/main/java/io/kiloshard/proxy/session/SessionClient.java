@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Result;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ public interface SessionClient {
 
   /** Sends {@code reason} as a FATAL error and closes the connection. */
   void terminate(SqlException reason);
+
+  /** Reads {@code result} into a file, as far as there is space, and returns the same rows. */
+  CompletableFuture<Result> spoolResult(Result result);
 
   void startCopyIn(boolean isBinary, int columnCount);
 

@@ -72,6 +72,9 @@ public final class Transaction {
   /** The requests that can have changed data, and that no savepoint has undone. */
   private long changeCount;
 
+  /** See {@link #takeChangedTables}. */
+  private TableSet changedTables = TableSet.EMPTY;
+
   private boolean hasChangedClientData;
   private Runnable commitListener = () -> {};
 
@@ -203,6 +206,13 @@ public final class Transaction {
     return tables;
   }
 
+  /** Returns the tables whose rows it may have changed since the last call of this method. */
+  public TableSet takeChangedTables() {
+    TableSet tables = changedTables;
+    changedTables = TableSet.EMPTY;
+    return tables;
+  }
+
   public boolean hasWritten() {
     return participants.values().stream().anyMatch(participant -> participant.written);
   }
@@ -275,6 +285,16 @@ public final class Transaction {
         .toList();
   }
 
+  /** Returns those of {@code shardIds} that may have other settings than {@code expected}. */
+  public List<Integer> listShardsWithOtherSettings(
+      List<Integer> shardIds, SessionSettings expected) {
+    return participants.values().stream()
+        .filter(participant -> !expected.equals(participant.settings))
+        .map(participant -> participant.shardId)
+        .filter(shardIds::contains)
+        .toList();
+  }
+
   private CompletableFuture<ShardReply> enqueueRequest(
       int shardId,
       ShardStatement statement,
@@ -308,7 +328,11 @@ public final class Transaction {
                   } else if (writes) {
                     participant.written = true;
                     participant.hasWrittenInReadWriteMode |= !isReadOnly;
-                    changeCount += WriteEffects.mayHaveChangedData(statement, received) ? 1 : 0;
+                    if (WriteEffects.mayHaveChangedData(statement, received)) {
+                      changeCount++;
+                      changedTables =
+                          changedTables.union(TableSet.of(statement.effects().writtenTables()));
+                    }
                     hasChangedClientData |=
                         WriteEffects.mayHaveChangedClientData(statement, received);
                     if (received instanceof ShardReply.Completed completed) {

@@ -7,7 +7,12 @@ package io.kiloshard.sql.plan;
  * @param hasRowSideEffects whether a query locks each row or advances a sequence for it, which
  *     rules out reading ahead
  * @param readsLatestRows whether a function of a query sees the writes between two fetches
+ * @param readsSettings whether a query calls a function that can read any setting
  */
 public record ChooseRouteNode(
-    RouteNode route, DeferredPlan distributed, boolean hasRowSideEffects, boolean readsLatestRows)
+    RouteNode route,
+    DeferredPlan distributed,
+    boolean hasRowSideEffects,
+    boolean readsLatestRows,
+    boolean readsSettings)
     implements PlanNode {}

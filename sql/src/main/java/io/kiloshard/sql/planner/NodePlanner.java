@@ -29,6 +29,7 @@ import io.kiloshard.sql.rewrite.TimeDefaults;
 import io.kiloshard.sql.rewrite.TimeTextGuard;
 import io.kiloshard.sql.rewrite.UntypedKeys;
 import io.kiloshard.sql.rewrite.WriteGuard;
+import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
 import java.util.List;
 import java.util.Objects;
@@ -131,7 +132,8 @@ record NodePlanner(StatementPlanner planner) {
                 choice.route(),
                 context -> new StatementPlanner(context).planStatement(hoistedSql, types).root(),
                 choice.hasRowSideEffects(),
-                choice.readsLatestRows()))
+                choice.readsLatestRows(),
+                choice.readsSettings()))
         : plan;
   }
 
@@ -212,7 +214,17 @@ record NodePlanner(StatementPlanner planner) {
         new RouteNode(query, effects.findSingleKey(), invalidation, analysis.readsNoState()),
         context -> DistributedPlanner.planStatement(analysis, description, context),
         isQuery && routing.access() != Access.READ,
-        isQuery && analysis.routineCalls().readsLatestRows());
+        isQuery && analysis.routineCalls().readsLatestRows(),
+        isQuery && readsSettings(analysis));
+  }
+
+  private static boolean readsSettings(Analysis analysis) {
+    return analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
+        || analysis.conversions().stream()
+            .anyMatch(
+                conversion ->
+                    conversion.expression() instanceof Expression.FunctionCall call
+                        && call.getName().equals("current_setting"));
   }
 
   private static Plan checkTimeText(Plan plan, Set<TimeTextGuard.ParameterCast> casts) {

@@ -1,11 +1,11 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.analysis.Block;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;

@@ -73,6 +73,15 @@ public final class ViewExpander {
     return new Expansion(analysis.sql(), views, ambiguousAliases);
   }
 
+  /** Returns the analysis of the result of {@link #expandForAnalysis}. */
+  public static Analysis analyzeExpansion(Analysis original, List<String> searchPath) {
+    Catalog catalog = original.catalog();
+    String sql = expandForAnalysis(original, catalog, searchPath).sql();
+    return sql.equals(original.sql())
+        ? original
+        : Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath);
+  }
+
   /**
    * Expands one level of views, and adds them to {@code views}. Returns null if the statement uses
    * none.

@@ -53,7 +53,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = PSQLException.class)
   void skippedSubqueryRaisesNoErrorAfterAWrite() throws SQLException {
     schema.executeOnBoth("UPDATE orders SET amount = 0");
     schema.assertSameRows(
@@ -61,7 +60,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = CURSOR_JOURNAL, withExceptions = AssertionError.class)
   void cursorFunctionSeesALaterWrite() throws SQLException {
     schema.executeOnBoth(
         "DECLARE rates CURSOR FOR SELECT get_open_rate() FROM orders",
@@ -70,7 +68,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = PSQLException.class)
   void viewRowHasItsTypeBesideASystemRelation() throws SQLException {
     schema.executeOnBoth("CREATE VIEW all_orders AS SELECT buyer_id FROM orders");
     schema.assertSameRows(
@@ -124,14 +121,12 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = SMALL_DIFFERENCES_JOURNAL, withExceptions = PSQLException.class)
   void referenceWriteMayBeInParentheses() throws SQLException {
     schema.assertSameRows(
         "(WITH raised AS (UPDATE open_rates SET rate = 2 RETURNING rate) SELECT rate FROM raised)");
   }
 
   @Test
-  @ExpectedToFail(value = SMALL_DIFFERENCES_JOURNAL, withExceptions = AssertionError.class)
   void polymorphicArgumentHasItsDeclaredTypeAfterAWrite() throws SQLException, IOException {
     var value = new PGobject();
     value.setType("open_rates");
@@ -143,7 +138,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = CURSOR_JOURNAL, withExceptions = AssertionError.class)
   void heldCursorBlocksNoOtherSession() throws SQLException {
     Connection connection = schema.getClusterConnection();
     Sql.executeSql(

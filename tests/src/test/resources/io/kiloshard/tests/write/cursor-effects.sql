@@ -72,3 +72,51 @@ BEGIN ISOLATION LEVEL REPEATABLE READ
 SAVEPOINT nested
 REFUSED LOCK TABLE exchange_rates IN SHARE MODE
 ROLLBACK
+-- Functions see the settings and the writes of the FETCH, or the FETCH is refused.
+CREATE TABLE readings (sensor_id int, number int, at timestamptz, PRIMARY KEY (sensor_id, number)) WITH (shard_key = 'sensor_id')
+CREATE TABLE scales (id int PRIMARY KEY, factor int) WITH (reference = true)
+CREATE TABLE alarms (sensor_id int, scale_id int REFERENCES scales) WITH (shard_key = 'sensor_id')
+INSERT INTO scales VALUES (1, 1)
+INSERT INTO readings SELECT s, n, '2020-01-02 03:04:05+00' FROM generate_series(1, 20) s, generate_series(1, 3) n
+CREATE FUNCTION get_search_path() RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN current_setting('search_path'); END $$
+CREATE FUNCTION get_factor() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT factor FROM scales); END $$
+SET app.unit = 'm'
+BEGIN
+DECLARE one_bucket CURSOR FOR SELECT get_search_path() FROM readings WHERE sensor_id = 1
+DECLARE all_buckets CURSOR FOR SELECT get_search_path(), current_setting('app.unit'), get_factor() FROM readings
+DECLARE held_units CURSOR WITH HOLD FOR SELECT current_setting('app.unit') FROM readings
+DECLARE sorted_factors CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
+DECLARE sorted_units CURSOR FOR SELECT current_setting('app.unit') FROM readings ORDER BY sensor_id
+DECLARE held_sorted_units CURSOR WITH HOLD FOR SELECT current_setting('app.unit') FROM readings ORDER BY sensor_id
+DECLARE days CURSOR FOR SELECT at::date FROM readings
+DECLARE plain CURSOR FOR SELECT sensor_id::text, at FROM readings ORDER BY 1
+FETCH 1 all_buckets
+INSERT INTO alarms SELECT n, 1 FROM generate_series(1, 20) n
+SET LOCAL lock_timeout = '1min'
+FETCH 1 sorted_factors
+FETCH 1 sorted_units
+UPDATE scales SET factor = 2
+FETCH 30 all_buckets
+SAVEPOINT refusal
+REFUSED FETCH 1 sorted_factors
+ROLLBACK TO refusal
+SET LOCAL search_path = script_cursor_effects, pg_catalog
+SET LOCAL app.unit = 'km'
+SET LOCAL TimeZone = 'America/Lima'
+FETCH 1 one_bucket
+FETCH ALL all_buckets
+FETCH 1 plain
+SAVEPOINT refusal
+REFUSED FETCH 1 sorted_units
+ROLLBACK TO refusal
+REFUSED FETCH 1 days
+ROLLBACK TO refusal
+SET LOCAL search_path = script_cursor_effects, public
+FETCH 1 one_bucket
+ROLLBACK TO refusal
+FETCH 1 one_bucket
+SET LOCAL app.unit = 'mm'
+COMMIT
+FETCH ALL held_units
+REFUSED FETCH 1 held_sorted_units
+CLOSE ALL
