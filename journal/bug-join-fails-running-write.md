@@ -16,6 +16,6 @@ A load test then showed a second form: a removal committed between the steps of 
 
 **Attempts and costs.** Locking the reference tables in a removal was rejected: the removal of a lost shard would wait for the prepared transactions that only it can end.
 
-**Still open.** A reference write whose lock waits for a join gets the same retryable `40001`, if its transaction has already used the first member. The agent aborts
-the transaction, although it could answer "not executed" for a lock; that change was not tried. `referenceWriteInATransactionWaitsForAJoin` is expected to fail. Its
-first version passed, because the statement had no cached plan and waited in its description, which is repeated.
+**A lock that waits for a join.** A reference write whose lock waited for a join got the same `40001`, if its transaction had already used the first member: the agent
+aborted the transaction. It now answers "not executed" for a stale LOCK TABLE if only the members have changed, and the proxy repeats the statement. The test is
+`referenceWriteInATransactionWaitsForAJoin`. Its first version passed without the fix, because the statement had no cached plan and waited in its description, which is repeated.

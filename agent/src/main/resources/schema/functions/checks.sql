@@ -78,6 +78,16 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT set_config('session_replication_role', 'replica', true);
 $$;
 
+-- Lets the transaction store and parse values that have outlived their CHECK or NOT NULL constraint.
+-- Unique keys stay enforced.
+CREATE OR REPLACE FUNCTION kiloshard.suspend_value_checks() RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_internal_call();
+  SELECT kiloshard.suspend_checks();
+  SELECT count(kiloshard.replace_check(catalog, object_oid, NULL, true))
+    FROM kiloshard.suspended_checks WHERE catalog = 'pg_index'::regclass;
+$$;
+
 -- Makes the stored generated columns of a table accept values, until the transaction ends. Every
 -- write of the table in that transaction must supply them. Returns their names.
 CREATE OR REPLACE FUNCTION kiloshard.suspend_generation(relation regclass) RETURNS json

@@ -7,3 +7,12 @@ BEGIN
     HINT = 'Remove long columns from the index.';
 END
 $$;
+
+-- Runs store_sql with the parameter entries, of which some have a key that its domain now rejects.
+CREATE OR REPLACE FUNCTION kiloshard.store_unchecked_entries(entries text, store_sql text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM kiloshard.suspend_value_checks();
+  EXECUTE store_sql USING entries;
+END
+$$;

@@ -19,11 +19,16 @@ public record ClaimedIdNumbers(int formatVersion, Map<String, Set<Integer>> numb
 
   /** Replaces the numbers of the archive in {@code directory}. */
   public static void storeNumbers(MetadataStore store, String directory, Set<Integer> numbers) {
-    if (!readRecord(store).numbersByArchive.getOrDefault(directory, Set.of()).equals(numbers)) {
+    if (!numbers.equals(readRecord(store).numbersByArchive.get(directory))) {
       store.createRecord(RECORD_PATH, NONE);
       store.updateRecord(
           RECORD_PATH, ClaimedIdNumbers.class, claims -> claims.withNumbers(directory, numbers));
     }
+  }
+
+  /** Returns the directories in which the cluster has archived. */
+  public static Set<String> listArchives(MetadataStore store) {
+    return readRecord(store).numbersByArchive.keySet();
   }
 
   /** Throws if a restored cluster has {@code serverNumber}. */

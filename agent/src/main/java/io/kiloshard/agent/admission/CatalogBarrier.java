@@ -10,6 +10,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
 import java.sql.SQLException;
@@ -105,6 +106,14 @@ public final class CatalogBarrier {
     return admitted != null
         && admitted.version() != current.version()
         && isAffected(statement, admitted, current);
+  }
+
+  /** Whether the stale {@code statement} is a LOCK TABLE, and only the members have changed. */
+  public boolean isLockBeforeJoin(PendingStatement statement) {
+    Catalog admitted = statement.admittedCatalog;
+    return statement.profile.statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES)
+        && admitted != null
+        && admitted.schemaVersion() == runtime.getCatalog().schemaVersion();
   }
 
   private void holdAction(@Nullable PendingRequest request, Runnable action) {

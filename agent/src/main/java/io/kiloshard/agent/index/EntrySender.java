@@ -3,6 +3,7 @@ package io.kiloshard.agent.index;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;
@@ -31,8 +32,15 @@ import java.util.concurrent.TimeUnit;
 final class EntrySender {
   private static final int MAX_STATEMENT_CHARACTERS = 48 * 1024;
 
-  private record Destination(
-      int shardId, ShardStatement statement, long catalogVersion, long generation) {}
+  /**
+   * The statements that store one index's entries.
+   *
+   * @param unchecked runs the text of {@code checked} while the constraints of domains are
+   *     suspended. It excludes schema changes on its shard, so it only follows a violation
+   */
+  record Store(ShardStatement checked, ShardStatement unchecked) {}
+
+  private record Destination(int shardId, Store store, long catalogVersion, long generation) {}
 
   private static final class Batch {
     final List<String> entries = new ArrayList<>();
@@ -71,22 +79,18 @@ final class EntrySender {
   }
 
   /**
-   * Completes once {@code statement} has durably stored {@code entry}. After a failure it may still
-   * do so.
+   * Completes once {@code store} has durably stored {@code entry}. After a failure it may still do
+   * so.
    *
    * @param generations the result of {@link #getGenerations} before the entry's row was read
    */
   CompletableFuture<Void> sendEntry(
-      ShardStatement statement,
-      long catalogVersion,
-      Map<Integer, Long> generations,
-      int bucket,
-      String entry) {
+      Store store, long catalogVersion, Map<Integer, Long> generations, int bucket, String entry) {
     int shardId = findOwner(bucket);
     var destination =
         new Destination(
             shardId,
-            statement,
+            store,
             catalogVersion,
             generations.getOrDefault(shardId, EntryFence.UNKNOWN_GENERATION));
     Batch batch = batches.computeIfAbsent(destination, this::scheduleBatch);
@@ -120,34 +124,19 @@ final class EntrySender {
     if (!batches.remove(destination, batch)) {
       return;
     }
-    int shardId = destination.shardId();
-    var request =
-        new Execute(
-            shardId,
-            new ShardCall(
-                destination.statement(),
-                Parameters.ofText(SqlText.formatArray(batch.entries.stream()))),
-            settings,
-            null,
-            BucketSet.copyOf(batch.buckets),
-            destination.catalogVersion(),
-            null,
-            0,
-            IndexFeed.HOLD_BUDGET_MILLIS,
-            commitCountersByShard.getOrDefault(shardId, 0L),
-            null,
-            destination.generation(),
-            /* isMultiRound= */ false);
-    CompletableFuture.completedFuture(shardId)
-        .thenCompose(
-            id ->
-                getConnection(
-                    LoopAddress.of(
-                        agent.getRoutingTable().findShard(id).orElseThrow().getPrimaryNode(),
-                        id,
-                        agent.getEventLoops().size())))
-        .thenCompose(connection -> connection.sendRequest(request))
-        .thenAccept(reply -> handleReply(shardId, reply))
+    Store store = destination.store();
+    String entries = SqlText.formatArray(batch.entries.stream());
+    BucketSet buckets = BucketSet.copyOf(batch.buckets);
+    sendCall(destination, buckets, new ShardCall(store.checked(), Parameters.ofText(entries)))
+        .exceptionallyCompose(
+            failure ->
+                SqlException.from(failure).mayBeDomainViolation()
+                    ? sendCall(
+                        destination,
+                        buckets,
+                        new ShardCall(
+                            store.unchecked(), Parameters.ofText(entries, store.checked().sql())))
+                    : CompletableFuture.failedFuture(failure))
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
@@ -156,6 +145,36 @@ final class EntrySender {
                 batch.result.completeExceptionally(failure);
               }
             });
+  }
+
+  private CompletableFuture<Void> sendCall(
+      Destination destination, BucketSet buckets, ShardCall call) {
+    int shardId = destination.shardId();
+    var request =
+        new Execute(
+            shardId,
+            call,
+            settings,
+            null,
+            buckets,
+            destination.catalogVersion(),
+            null,
+            0,
+            IndexFeed.HOLD_BUDGET_MILLIS,
+            commitCountersByShard.getOrDefault(shardId, 0L),
+            null,
+            destination.generation(),
+            /* isMultiRound= */ false);
+    return CompletableFuture.completedFuture(shardId)
+        .thenCompose(
+            id ->
+                getConnection(
+                    LoopAddress.of(
+                        agent.getRoutingTable().findShard(id).orElseThrow().getPrimaryNode(),
+                        id,
+                        agent.getEventLoops().size())))
+        .thenCompose(connection -> connection.sendRequest(request))
+        .thenAccept(reply -> handleReply(shardId, reply));
   }
 
   private void handleReply(int shardId, ShardReply reply) {

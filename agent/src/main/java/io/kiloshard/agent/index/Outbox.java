@@ -8,6 +8,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -43,7 +44,7 @@ final class Outbox {
   final TableName table;
   final boolean isReady;
   private final ShardStatement delete;
-  final ShardStatement store;
+  final EntrySender.Store store;
   private final List<ShardStatement> reads;
   private final WriteScope.PartitionColumn partitionColumn;
 
@@ -74,13 +75,17 @@ final class Outbox {
             .toList();
     delete = createStatement(Access.BATCHED_WRITE, sql.formatDeleteRecords(), 3, outbox, outbox);
     // A change of the table's definition rejects the entries that were read before it.
+    List<TableName> usedTables = List.of(table, sql.index().entries());
+    List<TableName> entries = List.of(sql.index().entries());
     store =
-        createStatement(
-            Access.BATCHED_WRITE,
-            sql.formatStoreEntries(),
-            1,
-            List.of(table, sql.index().entries()),
-            List.of(sql.index().entries()));
+        new EntrySender.Store(
+            createStatement(Access.BATCHED_WRITE, sql.formatStoreEntries(), 1, usedTables, entries),
+            createStatement(
+                Access.WRITE,
+                InternalCall.createSql("store_unchecked_entries($1, $2)"),
+                2,
+                usedTables,
+                entries));
   }
 
   /** Returns the call for the next records in {@code buckets}. */

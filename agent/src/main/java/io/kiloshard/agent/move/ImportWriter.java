@@ -6,6 +6,7 @@ import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.InternalCall;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -37,13 +37,6 @@ import org.postgresql.util.PSQLException;
 final class ImportWriter implements AutoCloseable {
   /** Bounds both the wait for a silent target and the locks that a silent source holds there. */
   static final int TIMEOUT_SECONDS = 30;
-
-  /**
-   * The SQLSTATE classes of connections, conflicts, resources and the server. Any other error can
-   * come from a constraint that a stored row violates, or whose expression fails on it.
-   */
-  private static final Pattern NON_VIOLATION_SQL_STATE =
-      Pattern.compile("(08|28|40|53|55|57|58)...");
 
   private static final String CHANGE_BATCH_KIND = "changes";
   private static final String SUSPEND_CHECKS_SQL = InternalCall.createSql("suspend_constraints()");
@@ -220,8 +213,7 @@ final class ImportWriter implements AutoCloseable {
         writeBatch(moving, batch);
         return;
       } catch (SQLException e) {
-        if (!isServerError(e)
-            || NON_VIOLATION_SQL_STATE.matcher(String.valueOf(e.getSQLState())).matches()) {
+        if (!isServerError(e) || !SqlState.mayBeViolation(e.getSQLState())) {
           throw e;
         }
         violatingBatchKinds.add(batchKind);

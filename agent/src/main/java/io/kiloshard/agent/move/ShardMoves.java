@@ -42,6 +42,7 @@ public final class ShardMoves {
   private final MovePeers peers;
   private final RowCleaner cleaner;
   private final CopyScheduler scheduler;
+  private final DdlHold ddlHold;
   private final Map<MoveAttempt, Export> exports = new ConcurrentHashMap<>();
   private volatile @Nullable String lastError;
 
@@ -51,6 +52,7 @@ public final class ShardMoves {
     store = new OwnershipStore(runtime);
     peers = new MovePeers(runtime.getAgent());
     cleaner = new RowCleaner(runtime, store, scheduler);
+    ddlHold = new DdlHold(runtime);
   }
 
   public static void install(AgentContext agent) {
@@ -146,8 +148,11 @@ public final class ShardMoves {
   }
 
   private void runExport(MoveAttempt attempt, Export export) {
+    boolean isComplete = false;
+    ddlHold.beginAttempt();
     try {
       export.moveBuckets();
+      isComplete = true;
       lastError = null;
     } catch (SQLException | InterruptedException | ExecutionException | RuntimeException e) {
       if (export.isCancelled()) {
@@ -160,6 +165,7 @@ public final class ShardMoves {
           attempt.targetShardId(),
           e);
     } finally {
+      ddlHold.endAttempt(/* hasFailed= */ !isComplete && !export.isCancelled());
       cleaner.deferDeletion();
       exports.remove(attempt);
     }
@@ -182,11 +188,15 @@ public final class ShardMoves {
   private BucketReport createReport() {
     List<BucketReport.Progress> moves = exports.values().stream().map(Export::getProgress).toList();
     Ownership ownership = store.getOwnership();
+    String error = lastError;
+    if (error != null && ddlHold.isActive()) {
+      error += "; new schema changes now wait for the move";
+    }
     return new BucketReport(
         ownership.listOwnClaims(),
         ownership.present().subtract(ownership.getOwned()),
         moves,
-        lastError != null ? lastError : cleaner.getLastError());
+        error != null ? error : cleaner.getLastError());
   }
 
   /**

@@ -617,6 +617,9 @@ public final class Transaction extends TransactionPart {
                     .rollback()
                     .thenRun(
                         () -> statement.completeWithReply(new NotExecuted(Reason.STALE_CATALOG))));
+          } else if (reply instanceof Completed && shard.barrier().isLockBeforeJoin(statement)) {
+            // The repeated statement takes the same lock, so keeping it has no effect.
+            statement.completeWithReply(new NotExecuted(Reason.STALE_CATALOG));
           } else {
             var error = new StaleCatalogException();
             abort(error);

@@ -1,12 +1,12 @@
 package io.kiloshard.cli.command;
 
 import io.kiloshard.cli.local.ClusterRestorer;
+import io.kiloshard.cli.local.RestoreStaging;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.BackupService;
 import io.kiloshard.controller.backup.BackupState;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.rpc.Empty;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,38 +100,51 @@ final class BackupCommand {
     Archive archive = Archive.open(source.directory);
     RestorePoint point = archive.readPoint(findPoint(archive, source, time));
     var restorer = new ClusterRestorer(archive, point, reusesIdNumbers);
-    ClusterConfig config;
     if (options.configFile == null) {
       int firstPort = port == null ? restorer.getOriginalPort() : port;
       ClusterOptions.checkRange("--port", firstPort, 1024, 65_535);
       Path directory = options.dataDirectory.toAbsolutePath().normalize();
-      checkEmpty(directory);
-      config = restorer.createLocalConfig(directory, firstPort);
+      try (RestoreStaging staging = restorer.openStaging(directory)) {
+        checkEmpty(directory);
+        restoreNodes(
+            restorer, restorer.createLocalConfig(directory, firstPort), staging, point, options);
+      }
     } else if (port == null) {
-      config = options.readConfig();
+      ClusterConfig config = options.readConfig();
       if (!options.openCluster().getLocalNodes().equals(config.nodes())
           && (time == null || parseTime(time) > archive.listPoints().last())) {
         throw new IllegalArgumentException(
             "every host must restore the same point, so pass the same --time on each, at most "
                 + Instant.ofEpochMilli(archive.listPoints().last()));
       }
+      try (RestoreStaging staging = restorer.openStaging(Path.of(config.dataDirectory()))) {
+        ClusterConfig restoredConfig = restoreNodes(restorer, config, staging, point, options);
+        if (!restoredConfig.equals(config)) {
+          throw new IOException(
+              "the shards are restored, but cannot serve until the section 'locale' of %s says %s"
+                  .formatted(options.configFile, restoredConfig.locale()));
+        }
+      }
     } else {
       throw new IllegalArgumentException("--port and --config cannot be combined");
     }
-    ClusterConfig restoredConfig;
-    try (var progress = new ProgressBar(options.getProgressOutput(), "Restoring")) {
-      restoredConfig =
-          restorer.restoreNodes(
-              config, count -> progress.updateProgress(count, point.shards().size(), "shards"));
-    }
-    if (options.configFile == null) {
-      ConfigFile.writeConfig(options.getConfigFile(), restoredConfig);
-    } else if (!restoredConfig.equals(config)) {
-      throw new IOException(
-          "the shards are restored, but cannot serve until the section 'locale' of %s says %s"
-              .formatted(options.configFile, restoredConfig.locale()));
-    }
     options.getOutput().println(Instant.ofEpochMilli(point.timeMillis()));
+  }
+
+  private static ClusterConfig restoreNodes(
+      ClusterRestorer restorer,
+      ClusterConfig config,
+      RestoreStaging staging,
+      RestorePoint point,
+      ClusterOptions options)
+      throws IOException {
+    try (var progress = new ProgressBar(options.getProgressOutput(), "Restoring")) {
+      return restorer.restoreNodes(
+          config,
+          staging,
+          options.configFile == null ? options.getConfigFile() : null,
+          count -> progress.updateProgress(count, point.shards().size(), "shards"));
+    }
   }
 
   @Command(name = "prune", description = "Delete what no restore from a given time on needs.")
@@ -197,8 +210,9 @@ final class BackupCommand {
   }
 
   private static void checkEmpty(Path directory) throws IOException {
-    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
-      if (files.anyMatch(file -> !file.endsWith("lost+found") && !file.endsWith(".restore"))) {
+    try (Stream<Path> files = Files.list(directory)) {
+      if (files.anyMatch(
+          file -> !file.endsWith("lost+found") && !file.endsWith(RestoreStaging.DIRECTORY_NAME))) {
         throw new IOException(directory + " is not empty");
       }
     }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "node", description = "Stop or start one node on this host.")
@@ -40,7 +41,14 @@ final class NodeCommand {
   @Command(
       name = "accept-data-loss",
       description = "Let a shard serve from a disk that lacks acknowledged commits.")
-  void acceptDataLoss(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions options)
+  void acceptDataLoss(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--accept-drop",
+              paramLabel = "VERSION",
+              description = "Let the lost schema changes up to this one drop values of the disk.")
+          long acceptedDropVersion,
+      @Mixin ClusterOptions options)
       throws IOException, InterruptedException {
     ClusterConfig config = options.readConfig();
     NodeConfig node = config.findNode(name).orElse(null);
@@ -63,7 +71,9 @@ final class NodeCommand {
         // An interrupted run may have accepted the loss without completing the repair.
         outcome = name + " has no further data loss to accept";
       }
-      List<String> warnings = repairDataLoss(client, name, config.getNodes(Role.PROXY));
+      List<String> warnings =
+          repairDataLoss(
+              client, new AcceptDataLoss(name, acceptedDropVersion), config.getNodes(Role.PROXY));
       options
           .getProgressOutput()
           .println(outcome + "; reference tables and global indexes are complete");
@@ -95,7 +105,8 @@ final class NodeCommand {
    * activated yet.
    */
   private static List<String> repairDataLoss(
-      ControlClient client, String nodeName, List<NodeConfig> proxies) throws InterruptedException {
+      ControlClient client, AcceptDataLoss request, List<NodeConfig> proxies)
+      throws InterruptedException {
     int maxAttempts = Math.max(MIN_REPAIR_ATTEMPTS, 2 * proxies.size());
     for (int attempt = 0; ; attempt++) {
       NodeConfig proxy = proxies.get(attempt % proxies.size());
@@ -104,7 +115,7 @@ final class NodeCommand {
             .call(
                 proxy.getRpcAddress(),
                 AcceptDataLoss.REPAIR_METHOD,
-                new AcceptDataLoss(nodeName),
+                request,
                 AcceptDataLoss.RepairReply.class,
                 REPAIR_TIMEOUT)
             .warnings();

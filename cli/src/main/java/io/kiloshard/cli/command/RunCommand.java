@@ -2,6 +2,7 @@ package io.kiloshard.cli.command;
 
 import io.kiloshard.agent.AgentServer;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.cli.local.RestoreStaging;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.ShutdownWatchdog;
@@ -64,6 +65,7 @@ final class RunCommand implements Callable<Integer> {
       options.getOutput().println(node.role());
       return ExitCode.OK;
     }
+    RestoreStaging.checkComplete(Path.of(config.dataDirectory()));
     if (node.role() == Role.SHARD) {
       return runPostgres(node);
     }

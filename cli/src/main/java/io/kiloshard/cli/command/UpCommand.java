@@ -5,6 +5,7 @@ import static io.kiloshard.cli.command.ClusterOptions.checkRange;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.cli.local.RestoreStaging;
 import io.kiloshard.cli.local.UnservedShardException;
 import io.kiloshard.cli.node.HostResources;
 import io.kiloshard.controller.backup.RestoredState;
@@ -86,6 +87,10 @@ final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    RestoreStaging.checkComplete(
+        options.configFile == null
+            ? options.dataDirectory
+            : Path.of(options.readConfig().dataDirectory()));
     if (options.configFile == null && Files.notExists(options.getConfigFile())) {
       createConfig();
     } else if (options.hasOption("--port") && isRestoredAndUnstarted()) {

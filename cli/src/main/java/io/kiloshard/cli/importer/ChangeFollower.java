@@ -5,6 +5,7 @@ import io.kiloshard.agent.move.PublishedRelation;
 import io.kiloshard.agent.move.SourceSnapshot;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.sql.Connection;
@@ -37,6 +38,9 @@ final class ChangeFollower implements AutoCloseable {
   private final TargetCluster target;
   private final Map<TableName, SourceTable> tablesByName;
   private @Nullable Connections connections;
+
+  /** Whether a changed row has violated a constraint that the source did not check again. */
+  private boolean suspendsChecks;
 
   /** {@code reader} has the snapshot, and {@code decoder} uses the slot. */
   private record Connections(Connection reader, Connection decoder, Connection writer) {
@@ -125,16 +129,18 @@ final class ChangeFollower implements AutoCloseable {
             SourceDatabase.OBJECT_NAME);
     current.decoder.commit();
     Batch batch = decodeChanges(current.decoder, snapshot, endLsn, changeLimit);
-    for (var entry : batch.changedRows.entrySet()) {
-      SourceTable table = entry.getKey();
-      ChangedRows rows = entry.getValue();
-      TargetCluster.executeScript(
-          current.writer,
-          "DELETE " + table.formatSelection(rows.formatCondition(table::formatClusterMembership)));
-      TableCopier.copyRows(
-          current.reader, current.writer, table, rows.formatCondition(table::formatMembership));
+    try {
+      replaceRows(current, batch);
+    } catch (SQLException e) {
+      if (suspendsChecks
+          || !SqlState.mayBeViolation(e.getSQLState())
+          || SqlState.UNIQUE_VIOLATION.equals(e.getSQLState())) {
+        throw e;
+      }
+      // The SQLSTATE makes both the catch-up and the cutover repeat the round.
+      suspendsChecks = true;
+      throw new SQLException(e.getMessage(), SqlState.SERIALIZATION_FAILURE, e);
     }
-    current.writer.commit();
     boolean isComplete = batch.messageCount < changeLimit;
     String appliedLsn = isComplete && !batch.hasInvisibleCommit ? endLsn : batch.appliedLsn;
     if (appliedLsn != null) {
@@ -147,6 +153,22 @@ final class ChangeFollower implements AutoCloseable {
     }
     current.decoder.commit();
     return isComplete;
+  }
+
+  private void replaceRows(Connections current, Batch batch) throws SQLException {
+    if (suspendsChecks && !batch.changedRows.isEmpty()) {
+      TargetCluster.suspendChecks(current.writer);
+    }
+    for (var entry : batch.changedRows.entrySet()) {
+      SourceTable table = entry.getKey();
+      ChangedRows rows = entry.getValue();
+      TargetCluster.executeScript(
+          current.writer,
+          "DELETE " + table.formatSelection(rows.formatCondition(table::formatClusterMembership)));
+      TableCopier.copyRows(
+          current.reader, current.writer, table, rows.formatCondition(table::formatMembership));
+    }
+    current.writer.commit();
   }
 
   private Batch decodeChanges(

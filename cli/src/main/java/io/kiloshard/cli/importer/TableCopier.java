@@ -1,6 +1,7 @@
 package io.kiloshard.cli.importer;
 
 import io.kiloshard.agent.move.BucketRows;
+import io.kiloshard.core.error.SqlState;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -60,15 +61,28 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
 
   private boolean copyRange(SourceTable table, String step, String condition, AtomicLong rowCount)
       throws SQLException, InterruptedException {
-    TargetCluster.runStep(
-        target::openDataConnection,
-        step,
-        "",
+    TargetCluster.Work copy =
         connection -> {
           try (Connection reader = source.openRowConnection()) {
             rowCount.addAndGet(copyRows(reader, connection, table, condition));
           }
-        });
+        };
+    try {
+      TargetCluster.runStep(target::openDataConnection, step, "", copy);
+    } catch (SQLException e) {
+      if (!SqlState.mayBeViolation(e.getSQLState())) {
+        throw e;
+      }
+      // A row of the source has outlived a CHECK constraint.
+      TargetCluster.runStep(
+          target::openDataConnection,
+          step,
+          "",
+          connection -> {
+            TargetCluster.suspendChecks(connection);
+            copy.run(connection);
+          });
+    }
     return true;
   }
 

@@ -8,6 +8,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.move.ExactText;
+import io.kiloshard.sql.ddl.DdlStatement;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -125,6 +126,11 @@ final class TargetCluster {
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
+  }
+
+  /** The open transaction of {@code writer} then excludes schema changes and others of its kind. */
+  static void suspendChecks(Connection writer) throws SQLException {
+    executeScript(writer, DdlStatement.SuspendChecks.SQL);
   }
 
   static boolean isTransient(SQLException error) {

@@ -3,14 +3,15 @@ package io.kiloshard.cli.local;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.cli.node.ShardRestorer;
 import io.kiloshard.controller.backup.Archive;
+import io.kiloshard.controller.backup.IdNumberClaims;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
-import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.id.IdServer;
@@ -29,6 +30,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Restores the nodes of this host from an archive. It starts none of them. */
 public final class ClusterRestorer {
@@ -38,6 +41,7 @@ public final class ClusterRestorer {
   private final Archive archive;
   private final RestorePoint point;
   private final ClusterConfig original;
+  private final IdNumberClaims claims;
   private final boolean reusesIdNumbers;
 
   /** With {@code reusesIdNumbers}, the operator has stopped each cluster with equal ID numbers. */
@@ -47,6 +51,11 @@ public final class ClusterRestorer {
     this.archive = archive;
     this.point = point;
     original = archive.readConfig();
+    claims = archive.findSharedIdNumberClaims();
+  }
+
+  public RestoreStaging openStaging(Path dataDirectory) throws IOException {
+    return RestoreStaging.open(dataDirectory, claims);
   }
 
   public int getOriginalPort() {
@@ -77,65 +86,72 @@ public final class ClusterRestorer {
   }
 
   /**
-   * Creates the directories of this host's nodes, or none of them. Returns {@code config} with the
-   * locale that the shards had at the point.
+   * Creates the directories of this host's nodes and commits {@code staging}. Returns {@code
+   * config} with the locale that the shards had at the point.
+   *
+   * @param newConfigFile where to store that result, in the data directory
    */
-  public ClusterConfig restoreNodes(ClusterConfig config, IntConsumer progressListener)
+  public ClusterConfig restoreNodes(
+      ClusterConfig config,
+      RestoreStaging staging,
+      @Nullable Path newConfigFile,
+      IntConsumer progressListener)
       throws IOException {
     checkConfig(config);
     List<NodeConfig> nodes =
         config.nodes().stream().filter(node -> NodeProbe.isLocalHost(node.host())).toList();
+    // With other hosts, their restores may rely on the claims.
+    Path temporaryDirectory =
+        staging.begin(
+            Stream.concat(
+                    nodes.stream().map(NodeConfig::name),
+                    Stream.ofNullable(newConfigFile).map(file -> file.getFileName().toString()))
+                .toList(),
+            nodes.equals(config.nodes()) ? config : null);
+    // Without numbers, this only finds an archive that is read-only.
+    addClaims(config, List.of());
+    checkIdNumbers(config);
+    List<ShardInfo> shards =
+        nodes.stream().flatMap(node -> point.routing().findShard(node.name()).stream()).toList();
+    Set<DatabaseLocale> locales =
+        restoreShards(config, shards, temporaryDirectory, progressListener);
+    // The claims follow the long step, since the directory of a killed restore may be deleted.
+    claimIdNumbers(config);
+    long idCeilingMillis = computeIdCeilingMillis();
     for (NodeConfig node : nodes) {
-      if (Files.exists(config.getNodeDirectory(node.name()))) {
-        throw new IOException(config.getNodeDirectory(node.name()) + " already exists");
+      if (node.role() == Role.CONTROLLER) {
+        RestoredState.writePoint(config, node.name(), point);
+      } else if (node.role() == Role.ID_SERVER) {
+        IdServer.reserveIdsBelow(config.getNodeDirectory(node.name()), idCeilingMillis);
       }
     }
-    try {
-      claimIdNumbers(config);
-      return createDirectories(config, nodes, progressListener);
-    } catch (IOException | RuntimeException e) {
-      // Otherwise the restore on another host may rely on the claims.
-      if (nodes.equals(config.nodes())) {
-        archive.getIdNumberClaims().removeClaims(config);
-      }
-      throw e;
+    for (ShardInfo shard : shards) {
+      Files.move(temporaryDirectory.resolve(shard.name()), config.getNodeDirectory(shard.name()));
     }
+    // Several locales remain from an interrupted 'locale set', which the configured one resumes.
+    ClusterConfig restored =
+        config.locale() != null && locales.size() == 1
+            ? config.withLocale(locales.iterator().next())
+            : config;
+    if (newConfigFile != null) {
+      ConfigFile.writeConfig(newConfigFile, restored);
+    }
+    staging.commit();
+    return restored;
   }
 
-  private ClusterConfig createDirectories(
-      ClusterConfig config, List<NodeConfig> nodes, IntConsumer progressListener)
-      throws IOException {
-    // The original went on issuing IDs after the point, and so did earlier restores.
-    long idCeilingMillis =
-        Math.max(
-            archive.readPoint(archive.listPoints().last()).idCeilingMillis(),
-            reusesIdNumbers ? System.currentTimeMillis() + ID_LEAD_MILLIS : 0);
-    Path root = Files.createDirectories(Path.of(config.dataDirectory()));
-    Path staging = root.resolve(".restore");
-    DurableFiles.deleteTree(staging);
+  /** The original went on issuing IDs after the point, and so did earlier restores. */
+  private long computeIdCeilingMillis() throws IOException {
+    long lastMillis = archive.listPoints().last();
+    long ceilingMillis;
     try {
-      List<ShardInfo> shards =
-          nodes.stream().flatMap(node -> point.routing().findShard(node.name()).stream()).toList();
-      Set<DatabaseLocale> locales =
-          restoreShards(config, shards, Files.createDirectory(staging), progressListener);
-      for (NodeConfig node : nodes) {
-        if (node.role() == Role.CONTROLLER) {
-          RestoredState.writePoint(config, node.name(), point);
-        } else if (node.role() == Role.ID_SERVER) {
-          IdServer.reserveIdsBelow(config.getNodeDirectory(node.name()), idCeilingMillis);
-        }
-      }
-      for (ShardInfo shard : shards) {
-        Files.move(staging.resolve(shard.name()), config.getNodeDirectory(shard.name()));
-      }
-      DurableFiles.syncPath(root);
-      // Several locales remain from an interrupted 'locale set', which the configured one resumes.
-      return config.locale() != null && locales.size() == 1
-          ? config.withLocale(locales.iterator().next())
-          : config;
-    } finally {
-      DurableFiles.deleteTree(staging);
+      ceilingMillis = archive.readPoint(lastMillis).idCeilingMillis();
+    } catch (IOException e) {
+      // A damaged point must not prevent the restore of an earlier one.
+      ceilingMillis = Math.max(point.idCeilingMillis(), lastMillis + ID_LEAD_MILLIS);
     }
+    return Math.max(
+        ceilingMillis, reusesIdNumbers ? System.currentTimeMillis() + ID_LEAD_MILLIS : 0);
   }
 
   private Set<DatabaseLocale> restoreShards(
@@ -179,9 +195,13 @@ public final class ClusterRestorer {
   }
 
   private void claimIdNumbers(ClusterConfig config) throws IOException {
-    List<Integer> numbers = listIdNumbers(config);
+    addClaims(config, listIdNumbers(config));
+    checkIdNumbers(config);
+  }
+
+  private void addClaims(ClusterConfig config, List<Integer> numbers) throws IOException {
     try {
-      archive.getIdNumberClaims().addClaims(config, numbers);
+      claims.addClaims(config, numbers);
     } catch (IOException e) {
       if (!reusesIdNumbers) {
         throw new IOException(
@@ -189,6 +209,10 @@ public final class ClusterRestorer {
             e);
       }
     }
+  }
+
+  private void checkIdNumbers(ClusterConfig config) throws IOException {
+    List<Integer> numbers = listIdNumbers(config);
     NavigableSet<Integer> usedNumbers = listUsedIdNumbers(config);
     int firstNumber = selectFirstIdNumber(config);
     if (!Collections.disjoint(numbers, usedNumbers) && numbers.getFirst() != firstNumber) {
@@ -214,7 +238,7 @@ public final class ClusterRestorer {
 
   /** If the original is a restored cluster, the numbers before its own are its predecessors'. */
   private NavigableSet<Integer> listUsedIdNumbers(ClusterConfig config) throws IOException {
-    NavigableSet<Integer> numbers = archive.getIdNumberClaims().listOtherNumbers(config);
+    NavigableSet<Integer> numbers = claims.listOtherNumbers(config);
     numbers.addAll(listIdNumbers(original));
     IntStream.range(0, original.getInt(Setting.FIRST_ID_SERVER_NUMBER)).forEach(numbers::add);
     return numbers;

@@ -10,7 +10,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -29,6 +31,7 @@ import java.util.zip.GZIPOutputStream;
  */
 public final class Archive {
   private static final String CONFIG_FILE_NAME = "cluster.json";
+  private static final String LOCATIONS_FILE_NAME = "locations";
   private static final String POINT_PREFIX = "point-";
 
   private final Path directory;
@@ -89,8 +92,45 @@ public final class Archive {
     return config.deriveSecret("backup");
   }
 
-  public IdNumberClaims getIdNumberClaims() {
-    return new IdNumberClaims(directory.resolve("id-numbers"));
+  IdNumberClaims getIdNumberClaims() {
+    return new IdNumberClaims(directory.resolve("id-numbers"), List.of());
+  }
+
+  /** Includes the claims in each of the cluster's archive directories that this host can read. */
+  public IdNumberClaims findSharedIdNumberClaims() throws IOException {
+    String clusterId = readConfig().secret();
+    return new IdNumberClaims(
+        getIdNumberClaims().directory(),
+        readLocations().stream()
+            .filter(location -> belongsToCluster(location, clusterId))
+            .map(location -> new Archive(Path.of(location)).getIdNumberClaims().directory())
+            .toList());
+  }
+
+  /** Records the directories in which the cluster has archived, for this archive and its copies. */
+  void writeLocations(Set<String> locations) throws IOException {
+    if (!readLocations().equals(locations)) {
+      DurableFiles.writeAtomically(
+          directory.resolve(LOCATIONS_FILE_NAME), String.join("\n", new TreeSet<>(locations)));
+    }
+  }
+
+  /** A damaged file must prevent no restore. */
+  private Set<String> readLocations() throws IOException {
+    Path file = directory.resolve(LOCATIONS_FILE_NAME);
+    return Files.notExists(file)
+        ? Set.of()
+        : new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+            .lines()
+            .collect(Collectors.toSet());
+  }
+
+  private static boolean belongsToCluster(String location, String clusterId) {
+    try {
+      return new Archive(Path.of(location)).readConfig().secret().equals(clusterId);
+    } catch (IOException | InvalidPathException e) {
+      return false;
+    }
   }
 
   /** Returns the times of the restore points, in milliseconds. */

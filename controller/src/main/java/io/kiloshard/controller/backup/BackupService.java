@@ -123,6 +123,7 @@ public final class BackupService {
         Archive archive = Archive.openForCluster(Path.of(request.directory()), config);
         ClaimedIdNumbers.storeNumbers(
             store, request.directory(), archive.getIdNumberClaims().listOtherNumbers(config));
+        archive.writeLocations(ClaimedIdNumbers.listArchives(store));
         Optional<RestorePoint> point = archiver.createPoint(archive, requestMillis);
         recordResult(state -> point.map(state::withPoint).orElse(state.withError(null)));
       } catch (IOException e) {

@@ -88,6 +88,10 @@ public enum Setting {
 
   /** The copy rate of each pair of shards until {@code moves throttle} is used; 0 is unlimited. */
   MOVE_MAX_ROWS_PER_SECOND(0, 0, Integer.MAX_VALUE),
+
+  /** Once schema changes have kept restarting a shard's moves for this long, new ones wait. */
+  MOVE_DDL_RESTART_MILLIS(300_000, 0, Integer.MAX_VALUE),
+
   /** CPU utilization of a source or target host above which moves slow down; 100 is unlimited. */
   MOVE_TARGET_CPU_PERCENT(60, 0, 100),
 

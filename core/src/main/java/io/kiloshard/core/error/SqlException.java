@@ -91,6 +91,11 @@ public class SqlException extends RuntimeException {
     return getSqlState().startsWith("23");
   }
 
+  /** Whether a domain's constraint can have raised this error. That of a table names the table. */
+  public boolean mayBeDomainViolation() {
+    return SqlState.mayBeViolation(getSqlState()) && !getFields().containsKey('t');
+  }
+
   public Map<Character, String> getFields() {
     return Collections.unmodifiableMap(fields);
   }

@@ -1,5 +1,8 @@
 package io.kiloshard.core.error;
 
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** SQLSTATE codes that Kiloshard raises or inspects. Only class 08 means "outcome unknown". */
 public final class SqlState {
   public static final String WARNING = "01000";
@@ -55,5 +58,16 @@ public final class SqlState {
   public static final String IDLE_SESSION_TIMEOUT = "57P05";
   public static final String INTERNAL_ERROR = "XX000";
 
+  /** The classes of connections, conflicts, resources and the server. */
+  private static final Pattern NON_VIOLATION = Pattern.compile("(08|28|40|53|55|57|58)...");
+
   private SqlState() {}
+
+  /**
+   * Whether {@code sqlState} can come from a constraint that a stored row violates, or whose
+   * expression fails on it.
+   */
+  public static boolean mayBeViolation(@Nullable String sqlState) {
+    return sqlState != null && !NON_VIOLATION.matcher(sqlState).matches();
+  }
 }

@@ -8,6 +8,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -34,12 +35,14 @@ final class DataLossRepair {
 
   private final CatalogAccess access;
   private final RoutingTable routingTable;
+  private final AcceptDataLoss request;
   private final Map<Integer, Catalog> catalogsByShardId = new HashMap<>();
   private final Comparator<Integer> byVersion =
       Comparator.comparingLong(shardId -> Math.abs(getCatalog(shardId).version()));
 
-  DataLossRepair(CatalogAccess access, RoutingTable routingTable) {
+  DataLossRepair(CatalogAccess access, RoutingTable routingTable, AcceptDataLoss request) {
     this.access = access;
+    this.request = request;
     this.routingTable = routingTable;
   }
 
@@ -91,7 +94,13 @@ final class DataLossRepair {
                       .toList(),
                   shard ->
                       ShardJoiner.replayLostEntries(
-                          outside, sourceId, shard, shard.id() == homeId));
+                          outside,
+                          sourceId,
+                          shard,
+                          shard.id() == homeId,
+                          shard.getPrimaryNode().name().equals(request.nodeName())
+                              ? request.acceptedDropVersion()
+                              : 0));
             });
   }
 

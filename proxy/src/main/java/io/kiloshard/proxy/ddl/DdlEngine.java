@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -20,9 +21,9 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.routing.CheckSuspension;
 import io.kiloshard.proxy.routing.DeadlockRetry;
 import io.kiloshard.proxy.routing.ShardGateway;
-import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlParser;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.syntax.Token;
@@ -58,7 +59,8 @@ public final class DdlEngine {
 
       @Override
       public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-        return Futures.callSafely(() -> executeStatement(context, statement));
+        return MoveWait.awaitMoves(context, statement)
+            .thenCompose(_ -> executeStatement(context, statement));
       }
     };
   }
@@ -82,6 +84,7 @@ public final class DdlEngine {
       }
       case DdlStatement.CommentWithPlacement comment -> applyPlacementComment(context, comment);
       case DdlStatement.Lock lock -> lockTables(context, lock);
+      case DdlStatement.SuspendChecks _ -> suspendChecks(context);
       case DdlStatement.Maintenance maintenance -> runMaintenance(context, maintenance);
       case DdlStatement.GlobalIndex index -> createGlobalIndex(context, index);
       case DdlStatement.Reindex(String sql, List<String> indexName) ->
@@ -191,6 +194,19 @@ public final class DdlEngine {
         .withSettings(LOCK_TIMEOUT)
         .withSettings(settings.getValues())
         .runAtomically(transaction -> body.apply(new CatalogAccess(transaction)));
+  }
+
+  private static CompletableFuture<Result> suspendChecks(QueryContext context) {
+    if (!context.getSettings().getUser().equals(ClusterConfig.IMPORT_USER_NAME)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "only 'kiloshard import' may suspend constraints");
+    }
+    return context
+        .getGateway()
+        .runAtomically(
+            transaction ->
+                CheckSuspension.suspendChecks(transaction)
+                    .thenApply(_ -> Result.ofCommand("ALTER TRANSACTION")));
   }
 
   private static CompletableFuture<Result> lockTables(

@@ -156,7 +156,7 @@ public final class MembershipService {
                 gateway,
                 settings,
                 access ->
-                    new DataLossRepair(access, client.getView().getRoutingTable())
+                    new DataLossRepair(access, client.getView().getRoutingTable(), request)
                         .repairShards()
                         .thenApply(_ -> Result.ofCommand(""))));
     // If this proxy's catalog is stale, the description reloads it and fails, and the caller

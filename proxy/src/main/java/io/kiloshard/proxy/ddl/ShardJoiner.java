@@ -58,20 +58,52 @@ final class ShardJoiner {
    * that is equivalent only on empty tables.
    *
    * @param hasSequences whether the target holds the values of the cluster's sequences
+   * @param acceptedDropVersion the last entry that may drop values of the target
    */
   static CompletableFuture<Void> replayLostEntries(
-      CatalogAccess access, int sourceShardId, ShardInfo target, boolean hasSequences) {
+      CatalogAccess access,
+      int sourceShardId,
+      ShardInfo target,
+      boolean hasSequences,
+      long acceptedDropVersion) {
     var joiner = new ShardJoiner(access, access.gateway().getCatalog(), sourceShardId, target.id());
-    BiFunction<CatalogAccess, String, CompletableFuture<?>> action =
-        (replay, sql) ->
-            (hasSequences
-                    ? replay.execute(target.id(), CheckTime.rewriteChecks(sql))
-                    : joiner.replayStatement(replay, sql))
-                .exceptionally(
-                    failure -> {
-                      throw describeReplayError(SqlException.from(failure), target, sql);
-                    });
-    return joiner.replayMissingEntries(entry -> joiner.replayEntry(entry, action));
+    return joiner.replayMissingEntries(
+        entry ->
+            joiner.replayEntry(
+                entry,
+                (replay, sql) ->
+                    (entry.catalogVersion() <= acceptedDropVersion
+                            ? CompletableFuture.allOf()
+                            : refuseDrop(replay, target, entry, sql))
+                        .thenCompose(
+                            _ ->
+                                hasSequences
+                                    ? replay.execute(target.id(), CheckTime.rewriteChecks(sql))
+                                    : joiner.replayStatement(replay, sql))
+                        .exceptionally(
+                            failure -> {
+                              throw describeReplayError(SqlException.from(failure), target, sql);
+                            })));
+  }
+
+  private static CompletableFuture<Void> refuseDrop(
+      CatalogAccess replay, ShardInfo target, DdlLogEntry entry, String sql) {
+    return DroppedValues.listColumns(replay, target.id(), CheckTime.rewriteChecks(sql))
+        .thenAccept(
+            columnNames -> {
+              if (!columnNames.isEmpty()) {
+                throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("the disk of %s lacks a schema change that discards its values of %s: %s; if a lost write had copied"
+                            + " them, repeat that write directly in its PostgreSQL. Then run 'node accept-data-loss %s --accept-drop %d'")
+                        .formatted(
+                            target.name(),
+                            String.join(", ", columnNames),
+                            sql,
+                            target.getPrimaryNode().name(),
+                            entry.catalogVersion()));
+              }
+            });
   }
 
   private static SqlException describeReplayError(

@@ -71,10 +71,13 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public List<Catalog> listEarlierCatalogs() {
+    return hasStagedCatalog() ? List.of() : getSession().getStatement().catalogs.earlier();
+  }
+
+  @Override
+  public boolean hasStagedCatalog() {
     Transaction transaction = getTransaction();
-    return transaction != null && transaction.getStagedCatalog() != null
-        ? List.of()
-        : getSession().getStatement().catalogs.earlier();
+    return transaction != null && transaction.getStagedCatalog() != null;
   }
 
   private Catalog findStagedCatalog(Catalog fallback) {

@@ -53,6 +53,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Records the catalog that this transaction has stored. The proxy adopts it on commit. */
   void stageCatalog(Catalog catalog);
 
+  /** Whether the transaction, if any, has stored a catalog. */
+  boolean hasStagedCatalog();
+
   /** Describes a statement, on the home bucket's shard if it is available. */
   CompletableFuture<Description> describeStatement(ShardStatement statement);
 

@@ -54,7 +54,9 @@ public final class DdlParser {
   }
 
   public static DdlStatement parseDdl(String sql) {
-    return new DdlParser(sql).parseStatement();
+    return sql.equals(DdlStatement.SuspendChecks.SQL)
+        ? new DdlStatement.SuspendChecks()
+        : new DdlParser(sql).parseStatement();
   }
 
   private DdlStatement parseLock(String lockSql) {

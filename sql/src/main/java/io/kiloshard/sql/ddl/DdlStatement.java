@@ -65,6 +65,11 @@ public sealed interface DdlStatement {
   /** Takes table locks on every shard. */
   record Lock(String sql, boolean isAccessExclusive) implements DdlStatement {}
 
+  /** Lets the transaction of {@code kiloshard import} write rows that violate a CHECK. */
+  record SuspendChecks() implements DdlStatement {
+    public static final String SQL = "ALTER TRANSACTION SUSPEND CHECKS";
+  }
+
   /** Runs on every shard, outside a transaction. */
   record Maintenance(String sql, String command) implements DdlStatement {}
 

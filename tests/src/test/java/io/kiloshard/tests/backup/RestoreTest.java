@@ -4,6 +4,7 @@ import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.cli.Main;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ConfigFile;
@@ -11,6 +12,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.tests.harness.CommandResult;
@@ -23,6 +25,7 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,7 +35,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an archive that has outlasted a change of locale and a clock that was ahead. */
 class RestoreTest {
-  @TempDir static Path originalArchive;
+  @TempDir static Path classDirectory;
+  private static Path originalArchive;
   private static String firstPointTime;
   private static long futurePointMillis;
 
@@ -40,6 +44,7 @@ class RestoreTest {
 
   @BeforeAll
   static void createArchive() throws Exception {
+    originalArchive = classDirectory.resolve("written");
     try (TestCluster cluster = startCluster()) {
       try (Connection connection = cluster.openConnection()) {
         executeSql(
@@ -58,6 +63,8 @@ class RestoreTest {
       Polling.waitUntil(
           "there is a new point", () -> listPoints(originalArchive).size() > pointCount);
     }
+    // The restores from its copies then cannot reach the directory that the cluster has written.
+    originalArchive = Files.move(originalArchive, classDirectory.resolve("moved"));
   }
 
   @Test
@@ -87,6 +94,80 @@ class RestoreTest {
     assertThat(tryRestore(archive, "second").errorOutput())
         .contains("[3, 4, 5]", "--reuse-id-numbers");
     assertThat(directory.resolve("second")).isEmptyDirectory();
+  }
+
+  @Test
+  void killedRestoreStartsNoNodeAndCanBeRepeated() throws Exception {
+    Path archive = copyArchive("archive");
+    Path lastPoint = archive.resolve("points/point-" + listPoints(archive).last());
+    // The restore reads the last point after it has claimed its numbers, and then blocks.
+    Files.delete(lastPoint);
+    PostgresInstallation.runToCompletion(new ProcessBuilder("mkfifo", lastPoint.toString()), "");
+    String dataOption = "--data-dir=" + directory.resolve("restored");
+    String[] arguments = {
+      "backup", "restore", "--from=" + archive, "--time=" + firstPointTime, dataOption
+    };
+    var command =
+        new ArrayList<>(
+            List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(arguments));
+    Process restore = new ProcessBuilder(command).start();
+    try {
+      Path claims = archive.resolve("id-numbers");
+      Polling.waitUntil(
+          "the numbers are claimed",
+          () -> Files.exists(claims) && claims.toFile().list().length == 3);
+    } finally {
+      restore.destroyForcibly().waitFor();
+    }
+    Files.delete(lastPoint);
+    Files.copy(originalArchive.resolve(archive.relativize(lastPoint)), lastPoint);
+
+    // With an invalid port, a command that overlooks the restore starts nothing either.
+    String upError = CommandResult.executeCommand("up", dataOption, "--port=1").errorOutput();
+    CommandResult repeated = CommandResult.executeCommand(arguments);
+
+    assertThat(repeated.exitCode()).as(repeated.toString()).isZero();
+    assertThat(readFirstIdNumber("restored")).isEqualTo(3);
+    assertThat(upError).contains("is incomplete");
+  }
+
+  @Test
+  void damagedLastPointPreventsNoEarlierRestore() throws Exception {
+    Path archive = copyArchive("archive");
+    Files.writeString(archive.resolve("points/point-" + (listPoints(archive).last() + 1)), "");
+
+    CommandResult restore =
+        CommandResult.executeCommand(
+            "backup",
+            "restore",
+            "--from=" + archive,
+            "--time=" + firstPointTime,
+            "--data-dir=" + directory.resolve("restored"));
+
+    assertThat(restore.exitCode()).as(restore.toString()).isZero();
+  }
+
+  @Test
+  void restoresFromReachableArchivesAndCopiesShareTheirClaims() throws Exception {
+    Path first = directory.resolve("first-archive");
+    Path second = directory.resolve("second-archive");
+    try (TestCluster cluster = startCluster()) {
+      cluster.runCommand("backup", "create", "--to=" + first);
+      cluster.runCommand("backup", "create", "--to=" + second);
+    }
+    Path copy = copyArchive(second, "copy");
+
+    assertThat(tryRestore(copy, "drill").exitCode()).isZero();
+
+    for (Path archive : List.of(first, second)) {
+      assertThat(tryRestore(archive, "other").errorOutput())
+          .contains("[3, 4, 5]", "--reuse-id-numbers");
+    }
   }
 
   @Test
@@ -213,11 +294,13 @@ class RestoreTest {
   }
 
   private Path copyArchive(String name) throws IOException, InterruptedException {
+    return copyArchive(originalArchive, name);
+  }
+
+  private Path copyArchive(Path archive, String name) throws IOException, InterruptedException {
     Path copy = directory.resolve(name);
     assertThat(
-            new ProcessBuilder("cp", "-al", originalArchive.toString(), copy.toString())
-                .start()
-                .waitFor())
+            new ProcessBuilder("cp", "-al", archive.toString(), copy.toString()).start().waitFor())
         .isZero();
     return copy;
   }

@@ -525,6 +525,74 @@ class ImportSafetyTest {
     assertThat(runImport("start")).contains("verified 0 rows");
   }
 
+  @Test
+  void importsRowsThatHaveOutlivedAConstraint() throws Exception {
+    executeSql(
+        source,
+        "CREATE SCHEMA aged; SET search_path = aged",
+        "CREATE FUNCTION get_limit() RETURNS int IMMUTABLE RETURN 100",
+        "CREATE DOMAIN level AS int",
+        "CREATE DOMAIN grade AS int CHECK (VALUE <= get_limit())",
+        "CREATE TABLE offers (id int PRIMARY KEY, code int UNIQUE CHECK (code <= get_limit()), level level, note text)",
+        "CREATE TABLE grades (id grade PRIMARY KEY, level level, note text)",
+        "CREATE TABLE badges (id int PRIMARY KEY, grade grade UNIQUE, level level UNIQUE, note text)",
+        "INSERT INTO offers SELECT n, n, n FROM generate_series(1, 20) n",
+        "INSERT INTO badges SELECT n, n, n FROM generate_series(1, 20) n",
+        "INSERT INTO grades SELECT n, n FROM generate_series(1, 20) n",
+        "CREATE OR REPLACE FUNCTION get_limit() RETURNS int IMMUTABLE RETURN 10",
+        "ALTER DOMAIN level ADD CHECK (VALUE < 5) NOT VALID");
+    writePlacement(
+        "tables: {aged.offers: {shard_key: id}, aged.badges: {shard_key: id}, aged.grades: {reference: true}}");
+
+    assertThat(runImport("start")).contains("verified 60 rows");
+    executeSql(
+        source, "UPDATE grades SET note = 'new'", "UPDATE offers SET note = 'new' WHERE id <= 10");
+    Future<CommandResult> cutover = startCutoverBehind("UPDATE aged.badges SET note = 'new'");
+    executeSql(application, "COMMIT");
+    assertSuccess(cutover.get());
+
+    for (String table : List.of("offers", "grades", "badges")) {
+      String query = "SELECT * FROM aged." + table + " ORDER BY id";
+      assertThat(queryRows(target, query)).isEqualTo(queryRows(source, query));
+    }
+    Sql.assertSqlState("23514", target, "INSERT INTO aged.offers VALUES (21, 21)");
+    Sql.assertSqlState("23514", target, "INSERT INTO aged.grades VALUES (0, 5)");
+    Sql.assertSqlState("23505", target, "INSERT INTO aged.offers VALUES (21, 1)");
+    Sql.assertSqlState("42501", target, "ALTER TRANSACTION SUSPEND CHECKS");
+  }
+
+  @Test
+  void importsTablesWithoutStoredColumns() throws Exception {
+    String insert =
+        "INSERT INTO ticks SELECT FROM generate_series(1, 3); INSERT INTO constants DEFAULT VALUES";
+    executeSql(
+        source,
+        "CREATE TABLE ticks (); ALTER TABLE ticks REPLICA IDENTITY FULL",
+        "CREATE TABLE constants (one int GENERATED ALWAYS AS (1) STORED); ALTER TABLE constants REPLICA IDENTITY FULL",
+        insert);
+    assertThat(runImport("start")).contains("verified 4 rows");
+    executeSql(source, "DELETE FROM ticks WHERE ctid = '(0,1)'", insert);
+    runImport("cutover");
+
+    assertThat(queryRows(target, "SELECT count(*), (SELECT sum(one) FROM constants) FROM ticks"))
+        .containsExactly(List.of("5", "2"));
+  }
+
+  @Test
+  void startNamesAPartitionedReferenceTableAndCreatesNothing() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE tariffs (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE old_tariffs PARTITION OF tariffs FOR VALUES FROM (0) TO (10)");
+    writePlacement("tables: {tariffs: {reference: true}}");
+
+    CommandResult start = tryImport("start");
+
+    assertThat(start.exitCode()).isNotZero();
+    assertThat(start.toString()).contains("a partitioned reference table");
+    assertThat(queryString(target, "SELECT to_regclass('tariffs')")).isNull();
+  }
+
   private static Connection openUserConnection(String name) throws SQLException {
     var credentials = new Properties();
     credentials.setProperty("user", name);

@@ -23,8 +23,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import org.postgresql.util.PGobject;
 
 /** Each test adds shard-1 to a cluster of one shard, and removes it. */
@@ -41,6 +39,7 @@ class InterruptedMembershipTest {
             .withProxies(1)
             .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
             .withSetting(Setting.IDLE_TRANSACTION_TIMEOUT_MILLIS, 0)
+            .withSetting(Setting.MOVE_DDL_RESTART_MILLIS, 1000)
             .start();
     connection = cluster.openConnection();
     Sql.executeSql(
@@ -228,9 +227,6 @@ class InterruptedMembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-join-fails-running-write.md",
-      withExceptions = AssertionFailedError.class)
   void referenceWriteInATransactionWaitsForAJoin() throws Exception {
     Sql.executeSql(connection, "CREATE TABLE visits (id int)");
     try (Connection writer = cluster.openConnection();
@@ -256,6 +252,46 @@ class InterruptedMembershipTest {
       List<List<String>> counts = cluster.queryShards("SELECT count(*) FROM rates");
       assertThat(counts).hasSize(2).containsOnly(counts.getFirst());
     } finally {
+      cluster.runCommand("shard", "remove", "shard-1");
+    }
+  }
+
+  @Test
+  void steadySchemaChangesWaitForAMoveThatTheyKeepRestarting() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE readings (id int PRIMARY KEY, value int DEFAULT 0)",
+        "INSERT INTO readings SELECT generate_series(1, 6000)");
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    cluster.runCommand("moves", "throttle", "1000");
+    String change =
+        "BEGIN; COMMENT ON TABLE readings IS ''; ALTER TABLE readings ALTER value SET NOT NULL; COMMIT";
+    try (Connection migration = cluster.openConnection()) {
+      var move = startCommand("bucket", "move", "0", "--to", "shard-1");
+      Sql.executeSql(migration, "SET lock_timeout = '2s'");
+      Polling.waitUntil(
+          "a schema change waits for the move",
+          () -> {
+            try {
+              Sql.executeSql(migration, change);
+              return false;
+            } catch (SQLException e) {
+              Sql.executeSql(migration, "ROLLBACK");
+              return e.getMessage().contains("wait for a bucket move");
+            }
+          });
+      // The waiting change blocks no write, and the next one outlasts the move.
+      Sql.executeSql(
+          migration, "UPDATE readings SET value = 1 WHERE id = 1", "RESET lock_timeout", change);
+
+      assertThat(
+              cluster.queryShards("SELECT FROM pg_replication_slots WHERE slot_type = 'logical'"))
+          .isEmpty();
+      assertThat(move.join().exitCode()).isZero();
+      assertThat(Sql.queryRows(migration, "SELECT count(*), sum(value) FROM readings"))
+          .containsExactly(List.of("6000", "1"));
+    } finally {
+      cluster.runCommand("moves", "throttle", "0");
       cluster.runCommand("shard", "remove", "shard-1");
     }
   }

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class GlobalIndexTest {
@@ -320,9 +319,6 @@ class GlobalIndexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-global-index-loses-rows.md",
-      withExceptions = SQLException.class)
   void primaryKeyThatViolatesItsNestedDomainGetsAnEntry() throws SQLException {
     checkIndexOnNestedDomain("level[]", "{9}", "id, levels");
   }
@@ -341,7 +337,7 @@ class GlobalIndexTest {
           "INSERT INTO nested.tickets VALUES (1, 1, '%s')".formatted(value),
           "ALTER DOMAIN nested.level ADD CHECK (VALUE < 5) NOT VALID",
           // The timeout only ends a build that hangs. A successful one can be slow on a busy host.
-          "SET statement_timeout = '" + (primaryKey.equals("id") ? 60 : 5) + "s'",
+          "SET statement_timeout = '60s'",
           "CREATE INDEX CONCURRENTLY by_levels ON nested.tickets (merchant, levels) WITH (global = true)");
 
       assertAllRowsGetEntries("by_levels", 1);

@@ -12,12 +12,14 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.engine.bucket.RowsByBucket;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.CheckSuspension;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.proxy.transport.Futures;
@@ -209,12 +211,32 @@ public final class IndexVerifier {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(entries);
     }
+    return findMatches(gateway, entries, condition)
+        .exceptionallyCompose(
+            failure ->
+                // A key can have outlived a constraint of its domain, and is parsed again here.
+                SqlException.from(failure).mayBeDomainViolation()
+                    ? gateway.runAtomically(
+                        transaction ->
+                            CheckSuspension.suspendChecks(transaction)
+                                .thenCompose(_ -> findMatches(transaction, entries, condition)))
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(
+            result ->
+                result.rows().decodeRows().stream()
+                    .map(row -> entries.get(parseInteger(row[0])))
+                    .toList());
+  }
+
+  /** Returns a row with the index of each of {@code entries} that meets {@code condition}. */
+  private CompletableFuture<Result> findMatches(
+      ShardGateway reader, List<Entry> entries, Condition condition) {
     String query =
         "SELECT ($2::text::int4[])[e.ordinality] FROM pg_catalog.unnest($1::text::%s[]) WITH ORDINALITY e WHERE %s"
             .formatted(entryTable.name().toSql(), condition.sql());
     var indexesByBucket =
         new RowsByBucket(entries.stream().mapToInt(condition.bucketFunction()).toArray());
-    return gateway
+    return reader
         .scatterCall(
             indexesByBucket.getBuckets(),
             share -> {
@@ -230,12 +252,7 @@ public final class IndexVerifier {
             parts ->
                 Results.collectRows(
                     Results.concatenate(parts.stream().map(ShardResult::result).toList()),
-                    Integer.MAX_VALUE))
-        .thenApply(
-            result ->
-                result.rows().decodeRows().stream()
-                    .map(row -> entries.get(parseInteger(row[0])))
-                    .toList());
+                    Integer.MAX_VALUE));
   }
 
   private static int parseInteger(byte[] text) {
