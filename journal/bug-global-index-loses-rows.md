@@ -12,5 +12,6 @@ Found by a model tester: `paging/global_index_loses_rows`, `paging/global_index_
 - **Cost.** The feed finds a row by the key's columns of built-in types only, and filters by the others.
 - **Nested domains.** An array, range or composite type that contains a domain has no base type to store instead, and every input function checks the domain. An entry's key
   therefore ends before such a column, and continues with the primary key. Pages that sort by that column use the local indexes.
-- **Open.** Such a column in the primary key must stay in the key, and still rejects an old value. That index's build does not end, or its shard lags until the row is
-  corrected. Pages stay right. `GlobalIndexTest.primaryKeyThatViolatesItsNestedDomainGetsAnEntry` shows it.
+- **Nested domains in the primary key.** Such a column must stay in the key, so the build did not end, or the shard lagged. After a domain's error, the feed now sends the
+  batch again in a transaction that [suspends the checks](copied-row-checks.md), and `index verify` does the same. Such a batch waits for DDL and invalidates its shard's
+  cached plans. `GlobalIndexTest.primaryKeyThatViolatesItsNestedDomainGetsAnEntry` shows it. Its timeout of 5 s only shortened the expected failure, and is now its siblings' 60 s.

@@ -11,10 +11,23 @@ original's.
 left it refuses, until `--reuse-id-numbers` confirms that the other clusters have stopped. The original's archiver copies these records to ZooKeeper, and an ID server
 with a claimed number gets no first lease.
 
-**Test.** `RestoreTest.secondRestoreIsRefusedWithoutFreeIdNumbers` and `addedIdServerWaitsWhileARestoreHasItsNumber`.
+An archive also lists the directories in which its cluster has archived. A restore reads and writes the claims in each one that it can reach, so two archives
+of one cluster, or an archive and its copies, share them.
 
-**Attempts and costs.** Repeated restore drills now need the option. **Still open:** restores from two copies of an archive start from identical states and
-cannot communicate, so no choice of 3 bits separates them (`RestoreTest.restoresFromTwoCopiesHaveDifferentIdNumbers`, expected to fail). Two archives of one
-cluster are in the same position once it is gone, and so is an original that had stopped archiving before the restore. Refusing every restore from a copy
-was considered: a copy can be recognized only by its path or inode, which also change with a mount, and it would refuse the ordinary restore from an off-site
-copy without making it safer.
+**Test.** `RestoreTest.secondRestoreIsRefusedWithoutFreeIdNumbers`, `addedIdServerWaitsWhileARestoreHasItsNumber` and
+`restoresFromReachableArchivesAndCopiesShareTheirClaims`.
+
+**Costs.** Repeated restore drills need the option. A restore from a copy writes empty files into the directory that was copied.
+
+**Still open, and why.** Take two copies whose restores reach no common directory (`RestoreTest.restoresFromTwoCopiesHaveDifferentIdNumbers`, expected to fail).
+Each restore sees exactly what it would see if it were the only one, so it must succeed, and its choice cannot depend on the other's.
+
+| Option | Verdict |
+|---|---|
+| A deterministic choice | Both choose the same numbers |
+| A random choice, or a hash of the host | Five numbers are free for three servers, so any two choices overlap. No choice from a finite set can exclude that |
+| A random cluster tag in the ID | The 63 bits are used, and stored IDs fix the layout. A tag would only make equal IDs less likely |
+| Refuse every restore that cannot reach the original directory | That is the restore after a disaster. The operator would confirm it each time, without being safer |
+
+Only the operator knows both clusters, and `first_id_server_number` states that knowledge. Two further cases could be narrowed, but are not: a restored cluster's
+archive does not list its original's directories, and an original reads the claims only of the directory in which it now archives.

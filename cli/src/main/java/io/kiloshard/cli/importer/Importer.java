@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -361,10 +362,15 @@ public final class Importer {
                 ? table.formatComparedValues()
                 : "pg_catalog.convert_to(ROW(%s)::text, 'UTF8')"
                     .formatted(table.formatComparedValues());
-        Future<Checksum> actual =
-            executor.submit(
-                () -> Checksum.queryChecksum(reader, values, table.formatSelection("true")));
+        Callable<Checksum> query =
+            () -> Checksum.queryChecksum(reader, values, table.formatSelection("true"));
+        Future<Checksum> actual = executor.submit(query);
         Checksum expected = Checksum.queryChecksum(snapshot, values, table.formatSelection("true"));
+        while (!actual.get().equals(expected) && SourceDatabase.hasNewFile(snapshot, table)) {
+          snapshot = follower.catchUp();
+          actual = executor.submit(query);
+          expected = Checksum.queryChecksum(snapshot, values, table.formatSelection("true"));
+        }
         if (!actual.get().equals(expected)) {
           differences.add(
               actual.get().formatDifference(table.name(), expected)

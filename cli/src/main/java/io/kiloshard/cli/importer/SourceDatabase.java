@@ -86,6 +86,15 @@ record SourceDatabase(Endpoint endpoint) {
         OBJECT_NAME);
   }
 
+  /** Tests for a TRUNCATE since {@code snapshot}, which then reads {@code table} as empty. */
+  static boolean hasNewFile(Connection snapshot, SourceTable table) throws SQLException {
+    return Queries.queryValue(
+        snapshot,
+        Boolean.class,
+        "SELECT relfilenode <> pg_catalog.pg_relation_filenode(oid::regclass) FROM pg_catalog.pg_class WHERE oid = ?::regclass::oid",
+        table.name().toSql());
+  }
+
   /** Commits the transaction of {@link #blockWrites}, with a mark for {@link #hasCutover}. */
   static void commitCutover(Connection blocker, String importId) throws SQLException {
     executeDdl(

@@ -593,6 +593,30 @@ class ImportSafetyTest {
     assertThat(queryString(target, "SELECT to_regclass('tariffs')")).isNull();
   }
 
+  @Test
+  void truncateDuringTheChecksumsFailsNoCutover() throws Exception {
+    executeSql(
+        source,
+        "CREATE SCHEMA queues; CREATE TABLE queues.first (id int PRIMARY KEY); CREATE TABLE queues.jobs (id int PRIMARY KEY)",
+        "INSERT INTO queues.jobs VALUES (1), (2)");
+    runImport("start");
+    // The checksum of the first table waits in the cluster, after the source's snapshot.
+    executeSql(target, "BEGIN", "LOCK queues.first");
+    Future<CommandResult> cutover = startTask(() -> tryImport("cutover"));
+    Polling.waitUntil(
+        "the source has computed the first checksum",
+        () ->
+            !queryRows(
+                    source,
+                    "SELECT FROM pg_stat_activity WHERE state = 'idle in transaction' AND query LIKE '%hashtextextended%first%'")
+                .isEmpty());
+    executeSql(source, "TRUNCATE queues.jobs", "INSERT INTO queues.jobs VALUES (3)");
+    executeSql(target, "COMMIT");
+
+    assertSuccess(cutover.get());
+    assertThat(queryRows(target, "TABLE queues.jobs")).containsExactly(List.of("3"));
+  }
+
   private static Connection openUserConnection(String name) throws SQLException {
     var credentials = new Properties();
     credentials.setProperty("user", name);

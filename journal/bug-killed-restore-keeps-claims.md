@@ -1,0 +1,17 @@
+# A killed restore could not be repeated
+
+**Found by** reading the code, after a model tester had listed it as untried.
+
+**Symptom.** After SIGKILL, the same command was refused for lack of ID numbers, or because the directory was not empty. `up` created an empty cluster in that directory.
+A damaged last point also prevented the restore of every earlier one.
+
+**Cause.** Only an exception undid the claims and the files, and each run has a new secret, so its predecessor's claims counted as another cluster's. Every restore
+reads the last point for its ID ceiling.
+
+**Fix.** `RestoreStaging` records what a restore will create before it starts, and deletes that record last. `up` and `run` refuse while it exists, and the next restore
+undoes what it lists. The claims follow the recovery of the shards, so deleting the directory instead rarely leaves one. Each run has its own temporary
+directory, because the `cp` and `postgres` of a killed one continue. For a damaged last point, its time gives the ceiling.
+
+**Test.** `RestoreTest.killedRestoreStartsNoNodeAndCanBeRepeated` and `damagedLastPointPreventsNoEarlierRestore`.
+
+**Attempts and costs.** Of two concurrent restores that choose the same numbers, one or both are now refused at the end instead of the start.
