@@ -14,4 +14,6 @@ import's role. Unique keys stay enforced, because the follower relies on their e
 
 **Costs.** Such transactions run one at a time, and exclude DDL.
 
-**Wrong guesses.** A table without columns was imported correctly, and `check` names a partitioned reference table, which the cluster does not support. Both now have a test.
+**Two related leads.** A table without stored columns failed with `42601`, as did any client's COPY into it: the proxy sent an empty column list
+(`importsTablesWithoutStoredColumns`). For a partitioned reference table, which the cluster does not support, `check` asked for a primary key that the table had
+(`startNamesAPartitionedReferenceTableAndCreatesNothing`).

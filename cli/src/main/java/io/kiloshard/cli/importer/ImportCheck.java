@@ -107,6 +107,12 @@ public final class ImportCheck {
         problems.add("the placement file names table %s, which the source lacks".formatted(name));
       } else if (isSharded && options.reference()) {
         problems.add("table %s cannot be both sharded and a reference table".formatted(name));
+      } else if (options.reference()
+          && plan.tables().stream()
+              .anyMatch(table -> table.isPartitioned() && table.name().equals(name))) {
+        problems.add(
+            "a partitioned reference table is not supported; give table %s a shard_key, or remove its entry"
+                .formatted(name));
       } else if (parent != null && !plan.shardKeys().containsKey(PlacementFile.parseName(parent))) {
         problems.add("the parent %s of table %s is not a sharded table".formatted(parent, name));
       } else if (isSharded && !plan.shardKeys().containsKey(name)) {

@@ -44,7 +44,8 @@ record ImportPlan(
       var shardKeys = new HashMap<TableName, String>();
       for (SourceTable table : tables) {
         PlacementFile.Entry options = placement.findEntry(table.name()).orElse(null);
-        if (options == null) {
+        // ImportCheck reports a partitioned reference table.
+        if (options == null || options.reference() && table.isPartitioned()) {
           continue;
         }
         if (options.reference()) {

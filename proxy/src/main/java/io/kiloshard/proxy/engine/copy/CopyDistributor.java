@@ -3,6 +3,7 @@ package io.kiloshard.proxy.engine.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.catalog.WriteRules;
@@ -76,10 +77,10 @@ final class CopyDistributor {
     statement =
         ShardStatement.ofTableWrite(
             table,
-            "COPY %s (%s) FROM STDIN %s"
+            "COPY %s %s FROM STDIN %s"
                 .formatted(
                     table.name().toSql(),
-                    CopyEngine.quoteNames(columns, ", "),
+                    SqlText.formatColumnList(columns.stream()),
                     shardOptions.formatInputOptions()));
   }
 
