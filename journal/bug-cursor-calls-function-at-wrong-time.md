@@ -7,12 +7,19 @@ Found by a model tester: `held_cursor_sees_later_writes`, `cursor_function_misse
 | A WITH HOLD cursor from autocommit showed later writes | It streamed, and a VOLATILE function takes a new snapshot at each call | Such a query, also through a view, is buffered at DECLARE |
 | In a transaction, the function missed a write before the FETCH | Batches were read ahead | On one shard, only the fetched rows are evaluated |
 | TRUNCATE got `40P01` from the session's own streaming cursor | Its transactions kept their table locks | DDL first buffers up to 32 MiB of such cursors |
+| On several buckets, the function still missed the write | Shards read ahead, some from an exported snapshot | An unsorted scatter fetches on demand, inside the transaction. Its cut holds commits instead of exporting snapshots |
+| A function, or `current_setting`, ignored a SET before the FETCH | Rows were read ahead, and a fetch carries no settings | Such a cursor fetches on demand too, and its shards first get the session's settings |
+| A WITH HOLD cursor from autocommit blocked other sessions' DDL | It streamed | DECLARE reads it into the proxy's spool |
 
-**Cost.** The first kind of cursor gets `54000` beyond 32 MiB. A STABLE function avoids that.
+A merge needs the next row of every shard, and a bounded query all rows, so those still read ahead. `CursorInputs` gives their fetch `0A000` after a change that their rows could have missed.
+A WITH HOLD cursor reports that at its FETCH, so that its transaction commits.
 
-**Test.** `cursor-effects.sql`.
+**Cost.** A cursor that fetches on demand pins a backend on each of its shards. DECLARE WITH HOLD takes as long as its query, as in PostgreSQL, and shares `proxy_spool_bytes` with stalled clients.
+The first kind of cursor gets `54000` beyond 32 MiB. A STABLE function avoids that.
 
-## Still open
+**Test.** `cursor-effects.sql`, `LargeResultTest.heldCursorBlocksNoOtherSession`.
 
-On several buckets the rows are still read ahead, from backends that may hold an exported snapshot, and those cannot see the transaction's later writes. Only functions that read reference tables can run there.
-`OpenDifferencesTest.cursorFunctionSeesALaterWrite` shows it. A streaming cursor also still blocks other sessions' DDL, and its own session's beyond 32 MiB (`heldCursorBlocksNoOtherSession`).
+## Limits
+
+A cursor that reads ahead does not notice that an operator depends on `TimeZone`, since the planner infers no types, and a refusal for every operator would fail ordinary conditions.
+Rows for which the spool has no space still stream, with their table locks.

@@ -10,9 +10,11 @@ Found by model testers: `truncated_unique_key_always_gets_40001`, `reference_wri
 | A long INSERT got `23514` from a CHECK on a total that a trigger recomputes | The total was that of the first part | `0A000` with a hint, as for other triggers | `divided-inserts.sql` |
 | `$1 IS NULL` or `to_json($1)` failed if the client declared a user-defined type | The type's OID differs between shards, so it was left to inference | The parameter gets a cast by name before IS NULL, or once planning has failed without one. Casting more of them broke prepared statements after a change of `search_path` (`prepared_parameter_loses_type`) | `ConstrainedValuesTest` |
 
-**Cost.** Such a parameter needs one more round trip when its statement is prepared. In a transaction that has written, the failed first attempt aborts the transaction, so `pg_typeof($1)` still gets `42P18` there. A cast avoids it.
+**Cost.** Such a parameter needs one more round trip when its statement is prepared. In a transaction that has written, the failed first attempt aborted the transaction, so `pg_typeof($1)` still got `42P18` there.
+That attempt now runs in a savepoint, which costs two round trips unless the plan is cached (`ConstrainedValuesTest.polymorphicArgumentHasItsDeclaredTypeAfterAWrite`).
 
 **Limit.** The upsert can still succeed if a BEFORE trigger assigns the key or changes other rows of the table, or if an earlier row has the holder's shard key. The stored keys are unique either way.
 At first any trigger disabled the check (`OpenDifferencesTest.upsertRejectsAKeyThatALaterRowFrees`).
 
-**Still open.** A WITH query that writes a reference table gets `42601` inside outer parentheses. A model tester found it; no fix was tried. `OpenDifferencesTest` has this and the `42P18`.
+**Parentheses.** A model tester also found that a WITH query that writes a reference table got `42601` inside outer parentheses, because the planner cut the text after the WITH clause.
+That clause is now moved before them first (`cursor-effects.sql`).

@@ -52,6 +52,20 @@ class LargeResultTest {
   }
 
   @Test
+  void heldCursorBlocksNoOtherSession() throws SQLException {
+    try (Connection exporter = CLUSTER.openConnection();
+        Connection other = CLUSTER.openConnection()) {
+      executeSql(
+          exporter,
+          "DECLARE held CURSOR WITH HOLD FOR SELECT repeat(note, 2000) FROM large_notes, generate_series(1, 200)");
+      executeSql(other, "BEGIN", "SET LOCAL lock_timeout = '5s'");
+
+      assertThat(tryExecuteSql(other, "LOCK large_notes")).isEqualTo("success");
+      assertThat(queryRows(exporter, "FETCH ALL FROM held")).hasSize(20_000);
+    }
+  }
+
+  @Test
   void insertIntoAListedTableReturnsItsWideRows() throws SQLException {
     String values =
         IntStream.range(0, 40)

@@ -70,6 +70,16 @@ class ConstrainedValuesTest {
   }
 
   @Test
+  void polymorphicArgumentHasItsDeclaredTypeAfterAWrite() throws SQLException {
+    schema.executeOnBoth("BEGIN", "UPDATE items SET size = size");
+    try {
+      declaredTypeNeedsNoContext("SELECT pg_typeof(?)::text AS after_write");
+    } finally {
+      schema.executeOnBoth("ROLLBACK");
+    }
+  }
+
+  @Test
   void inferredTypeNeedsNoName() throws SQLException {
     var color = new PGobject();
     color.setType("color");

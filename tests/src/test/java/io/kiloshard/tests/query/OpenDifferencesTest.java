@@ -15,15 +15,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.postgresql.util.PGobject;
 import org.postgresql.util.PSQLException;
 
 /** The known differences from one PostgreSQL. Each test fails until its difference is removed. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class OpenDifferencesTest {
   private static final String JOURNAL = "journal/bug-lenient-statements.md";
-  private static final String CURSOR_JOURNAL = "journal/bug-cursor-calls-function-at-wrong-time.md";
-  private static final String SMALL_DIFFERENCES_JOURNAL = "journal/bug-small-client-differences.md";
 
   private final MirroredSchema schema =
       new MirroredSchema(TestCluster.getShared(), "open_differences");
@@ -31,9 +28,6 @@ class OpenDifferencesTest {
   OpenDifferencesTest() throws SQLException {
     schema.executeOnBoth(
         "CREATE TABLE orders (buyer_id bigint PRIMARY KEY, amount int) WITH (shard_key = 'buyer_id')",
-        "CREATE TABLE open_rates (id int PRIMARY KEY, rate int) WITH (reference = true)",
-        "INSERT INTO open_rates VALUES (1, 1)",
-        "CREATE FUNCTION get_open_rate() RETURNS int LANGUAGE sql AS 'SELECT rate FROM open_rates'",
         "INSERT INTO orders SELECT n, 0 FROM generate_series(5, 50, 5) n");
   }
 
@@ -53,25 +47,18 @@ class OpenDifferencesTest {
   }
 
   @Test
-  void skippedSubqueryRaisesNoErrorAfterAWrite() throws SQLException {
-    schema.executeOnBoth("UPDATE orders SET amount = 0");
+  @ExpectedToFail(value = JOURNAL, withExceptions = PSQLException.class)
+  void skippedSubqueryRaisesNoErrorInAWrite() throws SQLException {
     schema.assertSameRows(
-        "SELECT count(CASE WHEN amount > 0 THEN (SELECT max(100 / amount) FROM orders) END) FROM orders");
+        "UPDATE orders SET amount = CASE WHEN amount > 0 THEN (SELECT max(100 / amount) FROM orders) END RETURNING amount");
   }
 
   @Test
-  void cursorFunctionSeesALaterWrite() throws SQLException {
-    schema.executeOnBoth(
-        "DECLARE rates CURSOR FOR SELECT get_open_rate() FROM orders",
-        "UPDATE open_rates SET rate = 2");
-    schema.assertSameRows("FETCH 1 FROM rates");
-  }
-
-  @Test
-  void viewRowHasItsTypeBesideASystemRelation() throws SQLException {
+  @ExpectedToFail(value = JOURNAL, withExceptions = PSQLException.class)
+  void groupedViewRowHasItsTypeInASubqueryBesideASystemRelation() throws SQLException {
     schema.executeOnBoth("CREATE VIEW all_orders AS SELECT buyer_id FROM orders");
     schema.assertSameRows(
-        "SELECT (coalesce(v)).buyer_id FROM all_orders v, pg_am WHERE buyer_id = 5 LIMIT 1");
+        "SELECT (SELECT (coalesce(v)).buyer_id) FROM all_orders v, pg_am WHERE buyer_id = 5 GROUP BY v");
   }
 
   @Test
@@ -118,37 +105,5 @@ class OpenDifferencesTest {
           }
           return acceptedCount;
         });
-  }
-
-  @Test
-  void referenceWriteMayBeInParentheses() throws SQLException {
-    schema.assertSameRows(
-        "(WITH raised AS (UPDATE open_rates SET rate = 2 RETURNING rate) SELECT rate FROM raised)");
-  }
-
-  @Test
-  void polymorphicArgumentHasItsDeclaredTypeAfterAWrite() throws SQLException, IOException {
-    var value = new PGobject();
-    value.setType("open_rates");
-    value.setValue("(1,1)");
-    schema.executeOnBoth("UPDATE orders SET amount = 0");
-    schema.assertSameOutcome(
-        "the parameter's type",
-        connection -> Sql.queryString(connection, "SELECT pg_typeof(?)::text", value));
-  }
-
-  @Test
-  void heldCursorBlocksNoOtherSession() throws SQLException {
-    Connection connection = schema.getClusterConnection();
-    Sql.executeSql(
-        connection,
-        "ROLLBACK",
-        "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 2000) FROM orders, generate_series(1, 2000)");
-    try (Connection other = TestCluster.getShared().openConnection()) {
-      Sql.executeSql(other, "BEGIN", "SET LOCAL lock_timeout = '100ms'");
-      assertThat(Sql.tryExecuteSql(other, "LOCK open_differences.orders")).isEqualTo("success");
-    } finally {
-      Sql.executeSql(connection, "CLOSE held");
-    }
   }
 }

@@ -120,3 +120,7 @@ COMMIT
 FETCH ALL held_units
 REFUSED FETCH 1 held_sorted_units
 CLOSE ALL
+-- A WITH query that writes can be in parentheses.
+(WITH raised AS (UPDATE scales SET factor = 5 RETURNING factor) SELECT factor FROM raised)
+((WITH added AS (INSERT INTO alarms VALUES (21, 1), (22, 1) RETURNING sensor_id) SELECT sensor_id FROM added) ORDER BY 1 DESC) LIMIT 1
+SELECT factor, count(*) FROM scales, alarms GROUP BY 1
