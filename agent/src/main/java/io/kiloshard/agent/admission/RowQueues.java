@@ -1,7 +1,9 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.RowTarget;
+import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A statement takes its snapshot when it leaves the queue. Those whose rows depend on that
  * snapshot therefore wait in PostgreSQL, up to a limit for the shard. So do those that cannot be
  * probed.
+ *
+ * <p>A transaction that uses other shards has priority in the backend pool. It would lose that
+ * behind a head that waits for a backend, so it overtakes such a head.
  */
 public final class RowQueues {
   /** A head that has run for this long is assumed to wait for a long transaction. */
@@ -113,6 +118,7 @@ public final class RowQueues {
   public void checkQueues(long nowNanos) {
     unqueuedWaiters.removeIf(PendingRequest::isFinished);
     queues.values().forEach(queue -> queue.extendTimeouts(nowNanos));
+    List.copyOf(queues.values()).forEach(RowQueue::startHead);
     startProbes();
   }
 
@@ -147,6 +153,7 @@ public final class RowQueues {
     private final TransactionId transactionId;
     private final Consumer<Turn> listener;
     private final boolean canJoinBatch;
+    private final Purpose purpose;
     private final long arrivalNanos = System.nanoTime();
     private final long earlierHoldNanos;
     private @Nullable CompletableFuture<Void> probe;
@@ -163,12 +170,14 @@ public final class RowQueues {
       this.transactionId = transactionId;
       this.listener = listener;
       canJoinBatch = statement.request.transaction() == null && statement.isBatchable();
+      Participation participation = statement.request.transaction();
+      purpose = Purpose.ofWrite(participation == null ? 0 : participation.otherShardCount());
       earlierHoldNanos = queue.holdNanos;
     }
 
-    /** Returns the transaction of the head, unless this is the head. */
+    /** Returns the transaction of the head, unless this statement has its turn. */
     public @Nullable TransactionId findHeadId() {
-      return queue.head == null || isHead() ? null : queue.head.transactionId;
+      return queue.head == null || hasTurn() ? null : queue.head.transactionId;
     }
 
     /** Whether it is certain that whatever blocks the head also blocks this statement. */
@@ -179,7 +188,7 @@ public final class RowQueues {
     /** Ends the turn of a head that will not ask PostgreSQL for the row. */
     public void passTurn() {
       statement.rowWaiter = null;
-      queue.endTurn(false);
+      queue.endTurn(this, false);
     }
 
     /** Called when the bucket gate admits the statement. */
@@ -191,8 +200,8 @@ public final class RowQueues {
 
     /** Called when the statement finishes. */
     void leaveQueue() {
-      if (isHead()) {
-        queue.endTurn(canJoinBatch);
+      if (hasTurn()) {
+        queue.endTurn(this, canJoinBatch);
       } else {
         endWait(Turn.FINISHED);
       }
@@ -200,6 +209,14 @@ public final class RowQueues {
 
     private boolean isHead() {
       return equals(queue.head);
+    }
+
+    private boolean hasTurn() {
+      return isHead() || queue.overtakers.contains(this);
+    }
+
+    private boolean awaitsBackend() {
+      return statement.awaitedPurpose != null && !statement.running;
     }
 
     private void endWait(Turn turn) {
@@ -213,7 +230,7 @@ public final class RowQueues {
       long nowNanos = System.nanoTime();
       statement.waitStartNanos = nowNanos;
       statement.rowWaitNanos += nowNanos - arrivalNanos - (queue.holdNanos - earlierHoldNanos);
-      statement.rowWaiter = isHead() ? this : null;
+      statement.rowWaiter = hasTurn() ? this : null;
       listener.accept(turn);
     }
 
@@ -249,6 +266,10 @@ public final class RowQueues {
     final RowKey key;
     final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
     @Nullable Waiter head;
+
+    /** Each has a higher priority for backends than the one before it. */
+    final List<Waiter> overtakers = new ArrayList<>(0);
+
     int unbatchableCount;
     long turnStartNanos;
 
@@ -276,9 +297,13 @@ public final class RowQueues {
       startHead();
     }
 
-    void endTurn(boolean isRowFree) {
-      head = null;
+    void endTurn(Waiter holder, boolean isRowFree) {
       hasAdvanced = true;
+      if (overtakers.remove(holder)) {
+        startHead();
+        return;
+      }
+      head = null;
       if (isRowFree && unbatchableCount == 0 && !isStarting) {
         queues.remove(key, this);
         List.copyOf(waiters).forEach(waiter -> waiter.endWait(Turn.JOIN_BATCH));
@@ -297,10 +322,26 @@ public final class RowQueues {
         turnStartNanos = System.nanoTime();
         head.endWait(Turn.RUN);
       }
+      for (Waiter next = findOvertaker(); next != null; next = findOvertaker()) {
+        overtakers.add(next);
+        next.endWait(Turn.RUN);
+      }
       isStarting = false;
       if (head == null) {
         queues.remove(key, this);
       }
+    }
+
+    /** Returns the first waiter with priority over all that have a turn but no backend yet. */
+    @Nullable Waiter findOvertaker() {
+      Waiter last = overtakers.isEmpty() ? head : overtakers.getLast();
+      if (head == null || last == null || !head.awaitsBackend() || !last.awaitsBackend()) {
+        return null;
+      }
+      return waiters.stream()
+          .filter(waiter -> waiter.purpose.compareTo(last.purpose) < 0)
+          .findFirst()
+          .orElse(null);
     }
 
     boolean isStalled(long nowNanos) {

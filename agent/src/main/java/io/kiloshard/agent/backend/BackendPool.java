@@ -72,7 +72,12 @@ public final class BackendPool {
      * read. Its own limit is lower, because a client that stops reading keeps the lease.
      */
     READING,
-    /** Belongs to one transaction, or to one statement that may wait or be slow. */
+    /**
+     * As {@link #EXCLUSIVE}, with whose leases it is counted, for an autocommit statement that runs
+     * alone. Up to half of the leases precede the waiting transactions, whose queue has no timeout.
+     */
+    STATEMENT,
+    /** Belongs to one transaction. */
     EXCLUSIVE,
     /**
      * As {@link #EXCLUSIVE}, with whose leases it is counted, for a session-level advisory lock.
@@ -181,6 +186,7 @@ public final class BackendPool {
           new Quota(exclusiveCount + Math.ceilDiv(extraCount * 4, 6), transactionCount),
           new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
           new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
+          new Quota(exclusiveCount, transactionCount),
           new Quota(exclusiveCount, transactionCount),
           new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount * 9 / 10)),
           new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6))
@@ -416,7 +422,10 @@ public final class BackendPool {
 
   private void serveWaiters() {
     for (Quota quota : quotas) {
-      while (!closed && !quota.isExhausted() && !quota.waiters.isEmpty()) {
+      while (!closed
+          && !quota.isExhausted()
+          && !quota.waiters.isEmpty()
+          && !yieldsToTransactions(quota)) {
         Waiter waiter = quota.waiters.element();
         if (waiter.lease().isDone()) {
           quota.waiters.remove();
@@ -436,6 +445,12 @@ public final class BackendPool {
         grantLease(quota, quota.waiters.remove(), idleBackends.remove(index));
       }
     }
+  }
+
+  private boolean yieldsToTransactions(Quota quota) {
+    return quota.equals(quotas[Purpose.STATEMENT.ordinal()])
+        && quota.ownCount > quota.limit / 2
+        && !quotas[Purpose.EXCLUSIVE.ordinal()].waiters.isEmpty();
   }
 
   /**

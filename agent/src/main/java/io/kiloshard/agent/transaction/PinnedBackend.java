@@ -335,7 +335,7 @@ final class PinnedBackend {
   private static Purpose selectPurpose(
       PendingStatement statement, @Nullable Participation participation) {
     if (participation == null) {
-      return statement.isReport ? Purpose.REPORT : Purpose.EXCLUSIVE;
+      return statement.isReport ? Purpose.REPORT : Purpose.STATEMENT;
     }
     if (statement.profile.takesSessionLock) {
       return Purpose.SESSION_LOCK;
