@@ -111,21 +111,39 @@ public final class ScatterPlan {
                     : streamRows(gateway, buckets, arguments, pruner.get(), range));
   }
 
-  /** Returns all rows of each shard, sorted and with their hidden columns. */
+  /**
+   * Returns all rows of each shard, sorted and with their hidden columns.
+   *
+   * @param trailingFormats the result formats of the columns after the sort columns
+   */
   public CompletableFuture<List<Result>> readShards(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters) {
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, short[] trailingFormats) {
+    short[] formats =
+        parameters
+            .withBinaryColumns(visibleColumnCount, columnCount + trailingFormats.length)
+            .resultFormats();
+    System.arraycopy(trailingFormats, 0, formats, columnCount, trailingFormats.length);
     return scatterQuery(
-        gateway,
-        buckets,
-        parameters.withBinaryColumns(visibleColumnCount, columnCount),
-        KeyPruner.NONE,
-        NO_LIMIT);
+        gateway, buckets, parameters.withResultFormats(formats), KeyPruner.NONE, NO_LIMIT);
   }
 
   /** Returns {@code range} of the results of {@link #readShards}. */
   public CompletableFuture<Result> mergeResults(List<Result> results, RowRange range) {
     return MergeStream.mergeResults(
         results, statements.getRowComparator(), visibleColumnCount, range);
+  }
+
+  /** Starts a locking query on each shard, which takes its snapshot and locks no row yet. */
+  public CompletableFuture<List<ShardResult>> openPortals(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters) {
+    ShardCall call =
+        createCall(parameters.withBinaryColumns(visibleColumnCount, columnCount), false, NO_LIMIT);
+    return gateway.scatterCall(buckets, _ -> call.withFetchSize(0));
+  }
+
+  /** Locks the rows of {@link #openPortals}, and returns {@code range} of them. */
+  public CompletableFuture<Result> mergePortals(List<ShardResult> portals, RowRange range) {
+    return OrderedLocks.lockRows(portals).thenCompose(results -> mergeResults(results, range));
   }
 
   /** How an execution finds its rows, and the SQL that it sends, as EXPLAIN prints them. */

@@ -232,7 +232,7 @@ record UniqueInsert(
           .reserveKeys(
               context.getGateway(),
               List.copyOf(distinct.values()),
-              /* locksInOrder= */ isArbiter && distinct.size() > 1)
+              isArbiter ? choosePurpose(distinct.size()) : ClaimAcquisition.Purpose.INSERT)
           .thenAccept(
               holders -> {
                 distinct.forEach(
@@ -253,17 +253,28 @@ record UniqueInsert(
               });
     }
 
+    private ClaimAcquisition.Purpose choosePurpose(int arbiterKeyCount) {
+      if (arbiterKeyCount > 1) {
+        return ClaimAcquisition.Purpose.ORDERED_INSERT;
+      }
+      // The update waits for escrow reservations, whose commits need the row lock.
+      return updatesOnConflict() && plan.text.getTable().escrowColumns().isEmpty()
+          ? ClaimAcquisition.Purpose.SINGLE_UPSERT
+          : ClaimAcquisition.Purpose.INSERT;
+    }
+
     /** The write still runs, because the row may be skipped or have an error that comes first. */
     private void recordViolation(ClaimStore store, Claim claim) {
       violations.computeIfAbsent(
           store.getSql().key().name(), _ -> store.getSql().createViolation(claim.keyValues()));
     }
 
-    /** DO UPDATE can free the key. A trigger could do that without returning a row. */
+    /** DO UPDATE can free the key. A BEFORE trigger could do that without returning a row. */
     private void recordHolder(ClaimStore store, Claim claim, String holder) {
       if (plan.text.getOnConflict() != null
           && updatesOnConflict()
-          && !plan.text.getTable().hasTrait(Table.Trait.TRIGGERS)) {
+          && !WriteReach.changesRowsBeforeUpsert(
+              context.getGateway().getCatalog(), plan.text.getTable())) {
         write.recordHolder(store, claim.digest(), holder);
       }
     }
