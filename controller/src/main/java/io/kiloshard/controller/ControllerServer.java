@@ -27,6 +27,7 @@ import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.metadata.Election;
 import io.kiloshard.metadata.MetadataStore;
 import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ public final class ControllerServer implements AutoCloseable {
   private final BackupService backups;
   private @Nullable Election election;
 
-  private ControllerServer(ClusterConfig config, String nodeName) {
+  private ControllerServer(ClusterConfig config, Path configFile, String nodeName) {
     this.config = config;
     metrics = MetricsServer.start(config, nodeName);
     store = MetadataStore.connect(config);
@@ -64,11 +65,11 @@ public final class ControllerServer implements AutoCloseable {
         new PeriodicTask(LoadMonitor.SAMPLE_INTERVAL, loadMonitor::sampleLoad)
             .startThread("load-sampler");
     replication = new ReplicationManager(config, store, client);
-    backups = new BackupService(config, store, state);
+    backups = new BackupService(config, configFile, store, state);
   }
 
-  public static ControllerServer start(ClusterConfig config, String nodeName) {
-    var server = new ControllerServer(config, nodeName);
+  public static ControllerServer start(ClusterConfig config, Path configFile, String nodeName) {
+    var server = new ControllerServer(config, configFile, nodeName);
     try {
       server.startServing(config.getNode(nodeName));
       return server;

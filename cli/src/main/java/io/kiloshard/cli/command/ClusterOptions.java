@@ -76,7 +76,7 @@ final class ClusterOptions {
     }
   }
 
-  private Path getExistingConfigFile() throws IOException {
+  Path getExistingConfigFile() throws IOException {
     Path file = getConfigFile();
     if (Files.notExists(file)) {
       throw new IOException(

@@ -100,7 +100,7 @@ final class RunCommand implements Callable<Integer> {
     return node;
   }
 
-  private static AutoCloseable startServer(ClusterConfig config, Role role, String name)
+  private AutoCloseable startServer(ClusterConfig config, Role role, String name)
       throws Exception {
     if (role == Role.AGENT || role == Role.PROXY) {
       CompilerPriority.lowerOnSmallHost();
@@ -110,7 +110,7 @@ final class RunCommand implements Callable<Integer> {
       case PROXY -> ProxyServer.start(config, name);
       case ID_SERVER -> IdServer.start(config, name);
       case METADATA -> MetadataServer.start(config, name);
-      case CONTROLLER -> ControllerServer.start(config, name);
+      case CONTROLLER -> ControllerServer.start(config, options.getExistingConfigFile(), name);
       case SHARD -> throw new IllegalArgumentException("role " + role + " has no Java server");
     };
   }

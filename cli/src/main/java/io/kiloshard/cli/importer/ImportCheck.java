@@ -88,6 +88,8 @@ public final class ImportCheck {
           check.problems.addAll(privileges.listMissingPrivileges(source, table.name()));
         }
       }
+      check.problems.addAll(privileges.listMissingSchemaPrivileges(source, plan));
+      check.checkEscapedStrings();
       check.checkHashPartitions();
       check.checkLocale();
       check.checkSchema();
@@ -163,6 +165,22 @@ public final class ImportCheck {
 
   private boolean hasRow(String selection) throws SQLException {
     return Queries.queryValue(rowReader, Boolean.class, "SELECT EXISTS (SELECT " + selection + ")");
+  }
+
+  /** The body of a function is text, which the cluster reads with standard strings. */
+  private void checkEscapedStrings() throws SQLException {
+    problems.addAll(
+        Queries.queryColumn(
+            source,
+            String.class,
+            """
+            SELECT format('make the backslashes in %s independent of standard_conforming_strings, and turn that on in the source', p.oid::regprocedure)
+              FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace, pg_settings s
+             WHERE s.name = 'standard_conforming_strings' AND s.reset_val = 'off' AND strpos(prosrc, chr(92)) > 0
+               AND format('%s %s.%s(%s)', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
+                          nspname, proname, oidvectortypes(proargtypes)) = ANY (?::text[])
+            """,
+            (Object) plan.listLabels()));
   }
 
   /** PostgreSQL hashes an enum by its OID, so each server chooses other partitions. */

@@ -69,6 +69,11 @@ record ImportPlan(
     }
   }
 
+  /** Returns the labels of the objects that exist before the rows. */
+  String[] listLabels() {
+    return beforeRows.stream().map(SchemaDump.Entry::getLabel).toArray(String[]::new);
+  }
+
   /** Returns the tables and partitions that store rows. */
   List<SourceTable> listLeafTables() {
     return tables.stream().filter(table -> !table.isPartitioned()).toList();

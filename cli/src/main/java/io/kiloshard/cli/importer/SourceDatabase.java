@@ -199,6 +199,6 @@ record SourceDatabase(Endpoint endpoint) {
   }
 
   private static String formatNames(List<SourceTable> tables) {
-    return tables.stream().map(table -> table.name().toSql()).collect(joining(", "));
+    return tables.stream().map(SourceTable::formatReference).collect(joining(", "));
   }
 }

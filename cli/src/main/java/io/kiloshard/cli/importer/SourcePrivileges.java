@@ -32,7 +32,7 @@ record SourcePrivileges(List<UserConfig> users) {
           UNION ALL
           SELECT oid, 'ROUTINE', pronamespace, proname || '(' || oidvectortypes(proargtypes) || ')', oid::regprocedure::text,
                  CASE prokind WHEN 'p' THEN 'PROCEDURE' WHEN 'a' THEN 'AGGREGATE' ELSE 'FUNCTION' END
-            FROM pg_proc WHERE proacl IS NOT NULL
+            FROM pg_proc WHERE proacl IS NOT NULL OR NOT has_schema_privilege('public', pronamespace, 'USAGE')
         ) o (oid, kind, namespace, entry_name, name, entry_type)
          WHERE format('%s %s.%s', entry_type, (SELECT nspname FROM pg_namespace WHERE oid = namespace), entry_name) = ANY (?::text[])
       ), grants AS (
@@ -77,8 +77,7 @@ record SourcePrivileges(List<UserConfig> users) {
           users.stream()
               .map(user -> user.access() == AccessLevel.APPLICATION)
               .toArray(Boolean[]::new));
-      statement.setObject(
-          3, plan.beforeRows().stream().map(SchemaDump.Entry::getLabel).toArray(String[]::new));
+      statement.setObject(3, plan.listLabels());
       statement.setString(4, ClusterConfig.IMPORT_USER_NAME);
       var scripts = new LinkedHashMap<String, String>();
       for (ResultSet row = statement.executeQuery(); row.next(); ) {
@@ -113,6 +112,42 @@ record SourcePrivileges(List<UserConfig> users) {
             .filter(user -> user.access() == AccessLevel.APPLICATION)
             .map(UserConfig::name)
             .toArray(String[]::new));
+  }
+
+  /**
+   * Every user of the cluster can use every schema, so it gets no EXECUTE in a schema that its role
+   * cannot use. A default, a constraint or a view that calls such a function would then fail.
+   */
+  List<String> listMissingSchemaPrivileges(Connection source, ImportPlan plan) throws SQLException {
+    return Queries.queryColumn(
+        source,
+        String.class,
+        """
+        WITH dependents AS (
+          SELECT p.oid, pronamespace, classid, objid FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+            JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = p.oid
+           WHERE format('FUNCTION %s.%s(%s)', nspname, proname, oidvectortypes(proargtypes)) = ANY (?::text[])
+        ), relations (classid, objid, relation) AS (
+          SELECT tableoid, oid, adrelid FROM pg_attrdef
+          UNION ALL SELECT tableoid, oid, ev_class FROM pg_rewrite
+          UNION ALL SELECT tableoid, oid, conrelid FROM pg_constraint
+          UNION ALL SELECT c.tableoid, c.oid, attrelid FROM pg_constraint c JOIN pg_attribute ON atttypid = contypid AND contypid <> 0
+          UNION ALL SELECT 'pg_class'::regclass, indexrelid, indrelid FROM pg_index
+          UNION ALL SELECT tableoid, oid, oid FROM pg_class
+        )
+        SELECT DISTINCT format('run GRANT USAGE ON SCHEMA %s TO %s on the source; the cluster needs that privilege for %s',
+                               d.pronamespace::regnamespace, coalesce(quote_ident(rolname), 'PUBLIC'), pg_describe_object(classid, objid, 0))
+          FROM dependents d LEFT JOIN relations USING (classid, objid) LEFT JOIN pg_class c ON c.oid = relation
+               LEFT JOIN pg_proc caller ON classid = 'pg_proc'::regclass AND caller.oid = objid AND NOT prosecdef,
+               unnest(?::text[]) users (name) LEFT JOIN pg_roles ON rolname = name,
+               LATERAL (SELECT coalesce(rolname, 'public')) source (role)
+         WHERE has_function_privilege(role, d.oid, 'EXECUTE') AND NOT has_schema_privilege(role, d.pronamespace, 'USAGE')
+           AND has_schema_privilege(role, coalesce(relnamespace, caller.pronamespace), 'USAGE')
+           AND coalesce(has_any_column_privilege(role, c.oid, 'SELECT, INSERT, UPDATE'), has_function_privilege(role, caller.oid, 'EXECUTE'))
+         ORDER BY 1
+        """,
+        plan.listLabels(),
+        users.stream().map(UserConfig::name).toArray(String[]::new));
   }
 
   /** Returns the users that get only the privileges of PUBLIC. */

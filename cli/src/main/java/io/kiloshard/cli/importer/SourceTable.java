@@ -95,7 +95,12 @@ record SourceTable(
 
   /** Returns the FROM and WHERE clauses that select rows, with the alias {@code t}. */
   String formatSelection(String condition) {
-    return "FROM " + name.toSql() + " t WHERE " + condition;
+    return "FROM " + formatReference() + " t WHERE " + condition;
+  }
+
+  /** Excludes the children by inheritance, which an import can only skip. */
+  String formatReference() {
+    return (isPartitioned ? "" : "ONLY ") + name.toSql();
   }
 
   /** Names the operator, since a client can define one that matches the column's type better. */

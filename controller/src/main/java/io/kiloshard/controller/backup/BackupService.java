@@ -3,6 +3,8 @@ package io.kiloshard.controller.backup;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigException;
+import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -20,12 +22,15 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts backup requests on every controller, and carries them out on the leader. */
 public final class BackupService {
   public static final String REQUEST_METHOD = "controller.request_backup";
   public static final String STATE_METHOD = "controller.get_backup_state";
 
+  private static final Logger LOG = LoggerFactory.getLogger(BackupService.class);
   private static final String RECORD_PATH = "backup";
 
   /** How often the leader looks for a new request. */
@@ -35,12 +40,16 @@ public final class BackupService {
   public record Request(@Nullable String directory) {}
 
   private final ClusterConfig config;
+  private final Path configFile;
   private final MetadataStore store;
   private final ClusterState clusterState;
   private volatile BackupState cachedState = BackupState.NONE;
+  private ClusterConfig latestConfig;
 
-  public BackupService(ClusterConfig config, MetadataStore store, ClusterState clusterState) {
+  public BackupService(ClusterConfig config, Path configFile, MetadataStore store, ClusterState clusterState) {
     this.config = config;
+    this.configFile = configFile;
+    latestConfig = config;
     this.store = store;
     this.clusterState = clusterState;
     store.watchRecord(RECORD_PATH, BackupState.class, state -> cachedState = state);
@@ -73,7 +82,7 @@ public final class BackupService {
   private BackupState acceptRequest(Request request) {
     if (request.directory() != null) {
       try {
-        Archive.create(Path.of(request.directory()), config);
+        Archive.create(Path.of(request.directory()), readLatestConfig());
       } catch (IOException e) {
         throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeFailure(e));
       }
@@ -81,6 +90,22 @@ public final class BackupService {
     store.createRecord(RECORD_PATH, BackupState.NONE);
     return store.updateRecord(
         RECORD_PATH, BackupState.class, state -> state.withRequest(request.directory()));
+  }
+
+  /**
+   * Users and most settings change without a restart of the controllers. A file that is being edited
+   * must not stop the restore points.
+   */
+  private synchronized ClusterConfig readLatestConfig() {
+    try {
+      ClusterConfig stored = ConfigFile.readConfig(configFile);
+      if (stored.secret().equals(config.secret())) {
+        latestConfig = stored;
+      }
+    } catch (IOException | ConfigException e) {
+      LOG.warn("The archive keeps the earlier configuration, since {} is unreadable or invalid", configFile);
+    }
+    return latestConfig;
   }
 
   /** The message of a FileSystemException is often only the path. */
@@ -120,7 +145,7 @@ public final class BackupService {
         return;
       }
       try {
-        Archive archive = Archive.openForCluster(Path.of(request.directory()), config);
+        Archive archive = Archive.openForCluster(Path.of(request.directory()), readLatestConfig());
         ClaimedIdNumbers.storeNumbers(
             store, request.directory(), archive.getIdNumberClaims().listOtherNumbers(config));
         archive.writeLocations(ClaimedIdNumbers.listArchives(store));

@@ -62,6 +62,14 @@ class RestoreTest {
       int pointCount = listPoints(originalArchive).size();
       Polling.waitUntil(
           "there is a new point", () -> listPoints(originalArchive).size() > pointCount);
+      Files.writeString(
+          cluster.getConfigFile(),
+          Files.readString(cluster.getConfigFile())
+              .replace("\nusers:\n", "\nusers:\n- {name: late, password: secret, access: application}\n"));
+      int editPointCount = listPoints(originalArchive).size();
+      Polling.waitUntil(
+          "a round has begun after the edit",
+          () -> listPoints(originalArchive).size() > editPointCount + 1);
     }
     // The restores from its copies then cannot reach the directory that the cluster has written.
     originalArchive = Files.move(originalArchive, classDirectory.resolve("moved"));
@@ -70,6 +78,14 @@ class RestoreTest {
   @Test
   void laterPointFollowsOneFromTheFuture() throws IOException {
     assertThat(listPoints(originalArchive).last()).isGreaterThan(futurePointMillis);
+  }
+
+  @Test
+  void restoredClusterHasAUserThatWasAddedWhileTheControllersRan() throws Exception {
+    assertThat(tryRestore(copyArchive("archive"), "restored").exitCode()).isZero();
+
+    assertThat(ConfigFile.readConfig(directory.resolve("restored/cluster.yaml")).users())
+        .anyMatch(user -> user.name().equals("late"));
   }
 
   @Test

@@ -359,6 +359,64 @@ class ImportSafetyTest {
   }
 
   @Test
+  void exposesNoFunctionOfAPrivateSchema() throws Exception {
+    executeSql(
+        source,
+        """
+        CREATE ROLE shop; CREATE SCHEMA payroll; GRANT USAGE ON SCHEMA payroll TO shop;
+        CREATE FUNCTION payroll.get_salary() RETURNS int SECURITY DEFINER RETURN 5000;
+        CREATE TABLE payroll.salaries (id int PRIMARY KEY, amount int DEFAULT payroll.get_salary());
+        CREATE TABLE offers (id int PRIMARY KEY, amount int DEFAULT payroll.get_salary());
+        GRANT ALL ON offers, payroll.salaries TO PUBLIC
+        """);
+    assertThat(tryImport("check").output())
+        .contains("GRANT USAGE ON SCHEMA payroll TO PUBLIC", "offers", "Needed changes: 1");
+    executeSql(source, "DROP TABLE offers");
+    runImport("start");
+    runImport("cutover");
+
+    try (Connection shop = openUserConnection("shop");
+        Connection stranger = openUserConnection("stranger")) {
+      assertThat(queryString(shop, "SELECT payroll.get_salary()")).isEqualTo("5000");
+      assertSqlState("42501", stranger, "SELECT payroll.get_salary()");
+    }
+  }
+
+  @Test
+  void keepsTheBackslashesOfASourceWithoutStandardStrings() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE paths (id int PRIMARY KEY, path text DEFAULT 'C:\\data')",
+        "CREATE FUNCTION get_tab() RETURNS text LANGUAGE sql AS $$SELECT '\\t'$$",
+        "ALTER ROLE ALL SET standard_conforming_strings = off");
+    assertThat(tryImport("check").output())
+        .contains("backslashes in public.get_tab()", "Needed changes: 1");
+    writePlacement("skip: [get_tab]");
+    runImport("start");
+    runImport("cutover");
+
+    assertThat(queryString(target, "INSERT INTO paths VALUES (1) RETURNING path"))
+        .isEqualTo("C:\\data");
+  }
+
+  @Test
+  void leavesASkippedChildByInheritanceAlone() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE tickets (id int PRIMARY KEY, state int)",
+        "CREATE TABLE old_tickets () INHERITS (tickets)",
+        "INSERT INTO tickets VALUES (1, 0)",
+        "INSERT INTO old_tickets VALUES (2, 0)");
+    writePlacement("tables: {tickets: {shard_key: id}}\nskip: [old_tickets]");
+    runImport("start");
+    executeSql(source, "UPDATE tickets SET state = 1");
+    runImport("cutover");
+
+    assertThat(queryString(target, "SELECT string_agg(id || ':' || state, ',') FROM tickets"))
+        .isEqualTo("1:1");
+  }
+
+  @Test
   void checkNamesThePrivilegesThatWritesNeed() throws Exception {
     executeSql(
         source,

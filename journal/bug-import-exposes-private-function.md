@@ -1,0 +1,14 @@
+# An import exposed the functions of a private schema
+
+**Found by** a model tester.
+
+**Symptom.** A user without USAGE on a schema got `42501` on the source. After the import, it called a SECURITY DEFINER function there and read a private table.
+
+**Cause.** The fix of [privileges](bug-import-drops-privileges.md) covered only routines with an explicit ACL, and every user of the cluster can use a new schema.
+
+**Fix.** The routines of a schema that PUBLIC cannot use get EXECUTE only for the users whose roles can use it. PostgreSQL needs no USAGE to call one from a default, constraint or view,
+so `check` names those uses instead of letting them fail after the cutover.
+
+Revoking USAGE in the cluster would be closer to the source. But the proxy writes the names of types and functions into its own statements, which would then fail.
+
+**Test.** `ImportSafetyTest.exposesNoFunctionOfAPrivateSchema`.
