@@ -100,8 +100,7 @@ final class RunCommand implements Callable<Integer> {
     return node;
   }
 
-  private AutoCloseable startServer(ClusterConfig config, Role role, String name)
-      throws Exception {
+  private AutoCloseable startServer(ClusterConfig config, Role role, String name) throws Exception {
     if (role == Role.AGENT || role == Role.PROXY) {
       CompilerPriority.lowerOnSmallHost();
     }

@@ -131,7 +131,9 @@ record SchemaDump(List<Entry> preData, List<Entry> postData) {
       builder.environment().put("PGPASSWORD", source.password());
       builder.environment().put("PGSSLMODE", source.tls() ? "require" : "prefer");
       // pg_dump quotes literals for its session's value, and the cluster supports only this one.
-      builder.environment().merge("PGOPTIONS", " -c standard_conforming_strings=on", String::concat);
+      builder
+          .environment()
+          .merge("PGOPTIONS", " -c standard_conforming_strings=on", String::concat);
       PostgresInstallation.runToCompletion(builder, "");
       return Files.readString(outputFile, UTF_8);
     } finally {

@@ -46,7 +46,8 @@ public final class BackupService {
   private volatile BackupState cachedState = BackupState.NONE;
   private ClusterConfig latestConfig;
 
-  public BackupService(ClusterConfig config, Path configFile, MetadataStore store, ClusterState clusterState) {
+  public BackupService(
+      ClusterConfig config, Path configFile, MetadataStore store, ClusterState clusterState) {
     this.config = config;
     this.configFile = configFile;
     latestConfig = config;
@@ -93,8 +94,8 @@ public final class BackupService {
   }
 
   /**
-   * Users and most settings change without a restart of the controllers. A file that is being edited
-   * must not stop the restore points.
+   * Users and most settings change without a restart of the controllers. A file that is being
+   * edited must not stop the restore points.
    */
   private synchronized ClusterConfig readLatestConfig() {
     try {
@@ -103,7 +104,9 @@ public final class BackupService {
         latestConfig = stored;
       }
     } catch (IOException | ConfigException e) {
-      LOG.warn("The archive keeps the earlier configuration, since {} is unreadable or invalid", configFile);
+      LOG.warn(
+          "The archive keeps the earlier configuration, since {} is unreadable or invalid",
+          configFile);
     }
     return latestConfig;
   }

@@ -65,7 +65,9 @@ class RestoreTest {
       Files.writeString(
           cluster.getConfigFile(),
           Files.readString(cluster.getConfigFile())
-              .replace("\nusers:\n", "\nusers:\n- {name: late, password: secret, access: application}\n"));
+              .replace(
+                  "\nusers:\n",
+                  "\nusers:\n- {name: late, password: secret, access: application}\n"));
       int editPointCount = listPoints(originalArchive).size();
       Polling.waitUntil(
           "a round has begun after the edit",
