@@ -89,7 +89,10 @@ final class Candidates {
     return names;
   }
 
-  /** Returns whether a standby has followed a later primary than the one in {@code state}. */
+  /**
+   * Returns whether a standby has followed a later primary than the one in {@code state}. A refused
+   * primary is never recorded as served, so its standbys prove nothing.
+   */
   private static boolean isOutdated(ReplicationState state, Map<String, NodeStatus> statuses) {
     return state.servedIncarnation() != 0
         && statuses.entrySet().stream()
@@ -97,7 +100,8 @@ final class Candidates {
             .map(Map.Entry::getValue)
             .anyMatch(
                 node ->
-                    node.descendsFrom(state.servedIncarnation())
+                    !node.stale()
+                        && node.descendsFrom(state.servedIncarnation())
                         && node.getLastPrimary() != state.servedIncarnation()
                         && node.getLastPrimary() != state.primaryIncarnation());
   }

@@ -63,12 +63,22 @@ final class NodeSession implements AutoCloseable {
         FROM kiloshard.epochs WHERE epoch > ? GROUP BY server_started_at ORDER BY 2
       """;
 
+  /** Every acknowledged write has advanced the sequence beyond the start mark of its epoch. */
+  private static final String SELECT_LAST_WRITER =
+      """
+      SELECT coalesce((SELECT (extract(epoch FROM server_started_at) * 1000000)::bigint
+                         FROM kiloshard.epochs
+                        WHERE start_mark < (SELECT last_value FROM kiloshard.commit_marks)
+                        ORDER BY epoch DESC LIMIT 1), 0)
+      """;
+
   private final long sessionId = LAST_SESSION_ID.incrementAndGet();
   private final Connection connection;
   private final long systemId;
   private final Set<Long> history = new LinkedHashSet<>();
   private long lastEpoch;
   private String identity = "";
+  private boolean stale;
   private boolean forked;
   private long replayLsn = -1;
   private long replayedSinceMillis;
@@ -111,6 +121,7 @@ final class NodeSession implements AutoCloseable {
       // No later primary can appear in the database of a promoted server.
       if (hasShardData && !history.contains(row.getLong("incarnation"))) {
         extendHistory();
+        stale = queryLong("SELECT stale::int FROM kiloshard.shard") == 1;
       }
       Matcher applicationName =
           Replication.APPLICATION_NAME_OPTION.matcher(row.getString("upstream"));
@@ -125,6 +136,7 @@ final class NodeSession implements AutoCloseable {
           systemId,
           hasShardData,
           !hasShardData && !identity.isEmpty(),
+          stale,
           List.copyOf(history),
           row.getBoolean("in_recovery"),
           row.getLong("lsn"),
@@ -141,6 +153,14 @@ final class NodeSession implements AutoCloseable {
               .map(match -> match.group(1))
               .collect(Collectors.toSet()),
           flushLsns);
+    } catch (SQLException e) {
+      throw closeAfterFailure(e);
+    }
+  }
+
+  long readLastWriter() {
+    try {
+      return queryLong(SELECT_LAST_WRITER);
     } catch (SQLException e) {
       throw closeAfterFailure(e);
     }

@@ -10,6 +10,8 @@ import java.util.Set;
  * @param sessionId differs for each connection of this controller to the server
  * @param hasShardData whether the database carries the shard's identity
  * @param hasForeignData whether it carries the identity of another shard
+ * @param stale whether an agent has refused the database for lacking acknowledged commits. It is
+ *     current until the server has been activated
  * @param history the incarnations that an agent has activated in this database, oldest first. An
  *     activation is replicated before the primary acknowledges any write
  * @param lsn the end of the replayed WAL in recovery, otherwise the end of the flushed WAL
@@ -30,6 +32,7 @@ record NodeStatus(
     long systemId,
     boolean hasShardData,
     boolean hasForeignData,
+    boolean stale,
     List<Long> history,
     boolean inRecovery,
     long lsn,

@@ -188,6 +188,11 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
+  public long readLastWriter(String node) {
+    return getSession(node).readLastWriter();
+  }
+
+  @Override
   public boolean isStopped(String node) {
     NodeConnector connector = connectors.get(node);
     return connector != null && connector.isStopped();

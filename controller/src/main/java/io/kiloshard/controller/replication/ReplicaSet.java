@@ -42,6 +42,9 @@ interface ReplicaSet {
   /** Returns the status of each node that answers. */
   Map<String, NodeStatus> probeNodes();
 
+  /** Returns the last incarnation in the node's history of which it has a client's write, or 0. */
+  long readLastWriter(String node);
+
   /** Returns whether the node's host reports that nothing listens on its port. */
   boolean isStopped(String node);
 

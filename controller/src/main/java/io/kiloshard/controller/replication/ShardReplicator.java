@@ -316,12 +316,11 @@ final class ShardReplicator {
       ClaimedState current, String name, NodeStatus status, long servedIncarnation) {
     ReplicationState previous = current.getState();
     standbys = null;
+    long lsn = status.hasShardData() ? status.lsn() : 0;
+    // A refused disk keeps writing WAL, and can pass the position of the current disk.
+    long minimumLsn = status.stale() ? Math.min(lsn, previous.minimumLsn()) : lsn;
     current.writeState(
-        previous.createNextTerm(
-            name,
-            status.incarnation(),
-            status.hasShardData() ? status.lsn() : 0,
-            servedIncarnation));
+        previous.createNextTerm(name, status.incarnation(), minimumLsn, servedIncarnation));
     preferredPrimary = "";
     primarySeenMillis = replicas.getMonotonicMillis();
     LOG.info(

@@ -215,7 +215,7 @@ final class StandbyManager {
     if (standby.hasForeignData()) {
       reportRefusal(name, standby, "the disk of another shard");
     } else if (!primary.descendsFrom(standby.getLastPrimary())) {
-      reportRefusal(name, standby, "a term that " + primaryName + " lacks");
+      rebuildUnlessOnlyCopy(name, standby, primary);
     } else if (standby.systemId() != primary.systemId() || standby.forked()) {
       // pg_rewind cannot distinguish two timelines with the same ID and fork position.
       repairStandby(name, Repair.REBUILD);
@@ -242,6 +242,22 @@ final class StandbyManager {
     } else {
       replayProgress.put(name, previous);
       replicas.reclaimSlot(name, applicationName, primaryName);
+    }
+  }
+
+  /**
+   * Handles a standby with a term that the primary lacks. A term has no write if its primary had an
+   * old disk, which the agent refused or had yet to check.
+   */
+  private void rebuildUnlessOnlyCopy(String name, NodeStatus standby, NodeStatus primary) {
+    if (refusedIncarnations.contains(standby.incarnation())) {
+      return;
+    }
+    if (!primary.descendsFrom(replicas.readLastWriter(name))) {
+      reportRefusal(name, standby, "writes of a term that " + primaryName + " lacks");
+    } else if (standby.replayIdle() || !standby.inRecovery()) {
+      // The lost term and the current one can have the same timeline ID.
+      repairStandby(name, Repair.REBUILD);
     }
   }
 

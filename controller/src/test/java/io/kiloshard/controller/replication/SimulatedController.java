@@ -172,6 +172,11 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
+  public long readLastWriter(String name) {
+    return useSession(name).getStatus().getLastPrimary();
+  }
+
+  @Override
   public void drainAgent(String node) {
     simulation.interleaveFaults();
   }

@@ -97,6 +97,7 @@ final class SimulatedNode {
         1,
         true,
         false,
+        false,
         activations.stream()
             .filter(
                 activation ->

@@ -246,6 +246,44 @@ class NodeIdentityTest {
     assertThat(readCounter()).isEqualTo(expected);
   }
 
+  /** A second election of the old disk records neither its position nor its first term. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyOfARefusedDiskRejoinsTheCurrentDisk(boolean restartsOldDisk) throws Exception {
+    cluster.stopNode(SECOND);
+    incrementCounter();
+    cluster.pauseNode(FIRST);
+    Path oldDisk = copyDisk(FIRST);
+    cluster.resumeNode(FIRST);
+    long expected = incrementCounter();
+    cluster.stopNode(FIRST);
+    Path currentDisk = Files.move(getDirectory(FIRST), oldDisk.resolveSibling("current-disk"));
+    replaceDisk(FIRST, oldDisk);
+    try {
+      cluster.startNode(FIRST);
+      waitUntil("the old disk is refused", () -> isStale(FIRST));
+      cluster.startNode(SECOND);
+      waitUntil("the standby has followed the old disk", () -> isStale(SECOND));
+      if (restartsOldDisk) {
+        try (Connection primary = cluster.openShardConnection(FIRST)) {
+          executeSql(primary, "SELECT pg_switch_wal()");
+        }
+        long term = getShardStatus().get("term").asLong();
+        cluster.killNode(FIRST);
+        waitUntil("the old disk is elected", () -> getShardStatus().get("term").asLong() > term);
+      }
+    } finally {
+      cluster.stopNode(FIRST);
+      replaceDisk(FIRST, currentDisk);
+      cluster.startNode(FIRST);
+    }
+
+    assertThat(readCounter()).isEqualTo(expected);
+    waitUntil("the standby is promotable", () -> !isDegraded());
+    switchPrimary(SECOND);
+    assertThat(readCounter()).isEqualTo(expected);
+  }
+
   @Test
   void waitsForAllNodesAfterAForcedStartWithAnOldLog() throws Exception {
     cluster.stopNode(SECOND);
@@ -446,6 +484,12 @@ class NodeIdentityTest {
   private static boolean isInRecovery(String nodeName) throws SQLException {
     try (Connection connection = cluster.openShardConnection(nodeName)) {
       return queryString(connection, "SELECT pg_is_in_recovery()").equals("t");
+    }
+  }
+
+  private static boolean isStale(String nodeName) throws SQLException {
+    try (Connection connection = cluster.openShardConnection(nodeName)) {
+      return queryString(connection, "SELECT stale FROM kiloshard.shard").equals("t");
     }
   }
 
