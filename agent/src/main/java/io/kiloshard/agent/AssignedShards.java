@@ -113,10 +113,14 @@ final class AssignedShards implements AutoCloseable {
                     new SqlException(
                         SqlState.UNDEFINED_OBJECT,
                         request.nodeName() + " is not the primary of a shard"));
-    try (Connection connection =
-        new ShardDatabase(context.getConfig(), shard.getPrimaryNode()).openConnection()) {
+    var database = new ShardDatabase(context.getConfig(), shard.getPrimaryNode());
+    try (Connection connection = database.openConnection();
+        Connection autocommitConnection = database.openConnection()) {
       connection.setAutoCommit(false);
       ShardSchema.acceptDataLoss(connection, shard);
+      // Until the commit below, no agent serves the disk and no other acceptance proceeds.
+      ShardSchema.rollBackPreparedSchemaChanges(autocommitConnection);
+      ShardSchema.markCatalogForRepair(connection);
       OwnershipStore.adoptMoves(connection, table);
       connection.commit();
     }

@@ -93,8 +93,31 @@ public final class ShardSchema {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           shard.name() + " is not known to lack commits");
     }
+  }
+
+  /**
+   * Rolls back the prepared transactions that lock the catalog, since nothing resolves them on a
+   * stale disk. The repair replays those schema changes that another shard has committed.
+   */
+  public static void rollBackPreparedSchemaChanges(Connection autocommitConnection)
+      throws SQLException {
+    String sql =
+        """
+        SELECT DISTINCT format('ROLLBACK PREPARED %L', gid)
+          FROM pg_prepared_xacts
+               JOIN pg_locks xid_lock ON xid_lock.transactionid = transaction AND xid_lock.pid IS NULL
+               JOIN pg_locks table_lock USING (virtualtransaction)
+         WHERE table_lock.relation = 'kiloshard.catalog'::regclass
+           AND table_lock.mode <> 'AccessShareLock' AND table_lock.pid IS NULL
+        """;
+    for (String rollback : Queries.queryColumn(autocommitConnection, String.class, sql)) {
+      Queries.execute(autocommitConnection, rollback);
+    }
+  }
+
+  /** Makes the shard answer no query until its repair has stored a catalog. */
+  public static void markCatalogForRepair(Connection connection) throws SQLException {
     Catalog marked = readCatalog(connection).markForRepair();
-    // A prepared schema change on the old disk would hold the row lock indefinitely.
     Queries.execute(connection, "SET LOCAL lock_timeout = '5s'");
     Queries.execute(
         connection,

@@ -254,6 +254,41 @@ class DataLossRepairTest {
     }
   }
 
+  @Test
+  void acceptsOldDiskWithAPreparedSchemaChange() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection connection = cluster.openConnection();
+        Connection decisionShard = cluster.openShardConnection("shard-0")) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE items (id int) WITH (shard_key = 'id')",
+          "INSERT INTO items SELECT generate_series(1, 10)",
+          "BEGIN",
+          "ALTER TABLE items ADD price int DEFAULT 7");
+      // The decision row waits for this lock, after the other shard has prepared.
+      Sql.executeSql(decisionShard, "BEGIN", "LOCK kiloshard.decisions IN SHARE MODE");
+      var commit = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(connection, "COMMIT"));
+      Polling.waitUntil(
+          "shard-1 has prepared",
+          () -> !cluster.queryShards("SELECT FROM pg_prepared_xacts").isEmpty());
+      cluster.pauseNode("shard-1");
+      Sql.executeSql(decisionShard, "COMMIT");
+      Path oldDisk = OldDisks.copyDisk(cluster, "shard-1", ".old");
+      commit.join();
+      Polling.waitUntil(
+          "the change is committed",
+          () -> Sql.executeUpdate(connection, "UPDATE items SET price = price") == 10);
+      OldDisks.restoreDisk(cluster, "shard-1", oldDisk);
+      OldDisks.waitUntilStale(cluster, "shard-1");
+      assertThat(cluster.queryShards("SELECT FROM pg_prepared_xacts")).hasSize(1);
+
+      cluster.runCommand("node", "accept-data-loss", "shard-1");
+
+      assertThat(Sql.queryLong(connection, "SELECT sum(price) FROM items")).isEqualTo(70);
+      Sql.executeSql(connection, "CREATE TABLE notes (id int)");
+    }
+  }
+
   /** Without a later schema change, the disk's DDL log is ahead. With one, both logs end alike. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
