@@ -76,7 +76,7 @@ public final class AgentServer implements AutoCloseable {
   /** Lets the running statements and open transactions finish, for a few seconds, and stops. */
   public void drainAndClose() throws InterruptedException {
     try {
-      var _ = new Drain(context.listShards()).waitUntilIdle();
+      var _ = new Drain(context.listShards()).waitUntilIdleExceptSessionLocks();
       if (server != null) {
         server.drainConnections();
       }

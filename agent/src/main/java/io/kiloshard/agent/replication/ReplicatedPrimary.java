@@ -44,7 +44,9 @@ public final class ReplicatedPrimary {
             Replication.Primary.class,
             primary -> confirmPrimary(agent.getShard(primary.shardId()), primary.nodeName()))
         .registerMethod(
-            Replication.DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id)));
+            Replication.DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id), /* endsSessionLocks= */ false))
+        .registerMethod(
+            Replication.RESTART_DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id), /* endsSessionLocks= */ true));
     // The server's setting decides, because this agent's routing table may predate the standbys.
     agent.addActivationHook(
         shard -> {
@@ -140,14 +142,19 @@ public final class ReplicatedPrimary {
     }
   }
 
-  private static Empty drainShard(ShardRuntime shard) throws InterruptedException {
+  private static Empty drainShard(ShardRuntime shard, boolean endsSessionLocks) throws InterruptedException {
     var drain = new Drain(List.of(shard));
-    if (!drain.waitUntilIdle()) {
+    if (!(endsSessionLocks ? drain.waitUntilIdleExceptSessionLocks() : drain.waitUntilIdle())) {
       drain.cancel();
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "%s still has running statements or open transactions after %d ms"
-              .formatted(shard.getInfo().name(), Drain.TIMEOUT.toMillis()));
+          "%s still has %s after %d ms"
+              .formatted(
+                  shard.getInfo().name(),
+                  !endsSessionLocks && drain.hasSessionLock()
+                      ? "a session-level advisory lock, whose session a switchover would close,"
+                      : "running statements or open transactions",
+                  Drain.TIMEOUT.toMillis()));
     }
     shard.getEventLoop().schedule(drain::cancel, RESUME_DELAY.toMillis(), TimeUnit.MILLISECONDS);
     return new Empty();

@@ -24,6 +24,9 @@ public final class Drain {
    */
   private static final long LIMIT_INTERVAL_MILLIS = 500;
 
+  /** After {@link #TIMEOUT}, only the work that a lock's holder has kept admitted remains. */
+  private static final Duration SESSION_LOCK_TIMEOUT = Duration.ofSeconds(1);
+
   private static final long POLL_INTERVAL_MILLIS = 2;
 
   private final List<ShardRuntime> shards;
@@ -34,12 +37,31 @@ public final class Drain {
 
   /** Returns whether the shards became idle within {@link #TIMEOUT}. They then admit nothing. */
   public boolean waitUntilIdle() throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    return waitUntilIdle(TIMEOUT, /* ignoresSessionLocks= */ false);
+  }
+
+  /**
+   * As {@link #waitUntilIdle}, but session-level advisory locks that outlast {@link #TIMEOUT} are
+   * ignored, because an application can hold one for its whole life. Stopping the shards ends them.
+   */
+  public boolean waitUntilIdleExceptSessionLocks() throws InterruptedException {
+    return waitUntilIdle()
+        || (hasSessionLock()
+            && waitUntilIdle(SESSION_LOCK_TIMEOUT, /* ignoresSessionLocks= */ true));
+  }
+
+  public boolean hasSessionLock() {
+    return !testAll(executor -> !executor.hasSessionLock());
+  }
+
+  private boolean waitUntilIdle(Duration timeout, boolean ignoresSessionLocks)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     updateAll(executor -> executor.getResources().isolation().setRefusesTransactionCuts(true));
     // An open transaction may still need any of the shards, so only later ones are refused.
     long nextLimitNanos = System.nanoTime();
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
-    while (!tryStartDraining()) {
+    while (!tryStartDraining(ignoresSessionLocks)) {
       if (System.nanoTime() - nextLimitNanos >= 0) {
         nextLimitNanos += intervalNanos;
         intervalNanos *= 2;
@@ -50,7 +72,7 @@ public final class Drain {
         return false;
       }
     }
-    while (!testAll(ShardExecutor::isIdle)) {
+    while (!testAll(executor -> executor.isIdle(ignoresSessionLocks))) {
       if (!sleepUnlessExpired(deadlineNanos)) {
         return false;
       }
@@ -74,10 +96,10 @@ public final class Drain {
   }
 
   /** The shards have different event loops, so a transaction can begin between the two tests. */
-  private boolean tryStartDraining() {
+  private boolean tryStartDraining(boolean ignoresSessionLocks) {
     Predicate<ShardExecutor> hasNoTransaction =
         executor ->
-            !executor.hasTransactions() && !executor.getResources().isolation().hasTransactionCut();
+            !executor.hasTransactions(ignoresSessionLocks) && !executor.getResources().isolation().hasTransactionCut();
     if (!testAll(hasNoTransaction)) {
       return false;
     }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import java.util.function.Predicate;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.EntryFence;
@@ -233,16 +234,26 @@ public final class ShardExecutor {
   }
 
   /** Omits autocommit statements, which are admitted until this returns false. */
-  boolean hasTransactions() {
-    return transactions.hasClientTransaction();
+  boolean hasTransactions(boolean ignoresSessionLocks) {
+    return transactions.hasClientTransaction(ignoresSessionLocks);
+  }
+
+  boolean hasSessionLock() {
+    return transactions.hasSessionLock();
   }
 
   public boolean hasBacklog() {
     return batchQueues.hasBacklog(System.nanoTime());
   }
 
-  public boolean isIdle() {
-    return shard.requests().getRequestCount() == 0 && transactions.isEmpty();
+  boolean isIdle(boolean ignoresSessionLocks) {
+    Predicate<PendingRequest> isIgnored =
+        request ->
+            ignoresSessionLocks
+                && request instanceof PendingStatement statement
+                && statement.profile.takesSessionLock;
+    return shard.requests().findRequests(isIgnored.negate()).isEmpty()
+        && transactions.isEmpty(ignoresSessionLocks);
   }
 
   /** Returns false for new work while the shard drains or may have been deposed. */

@@ -173,6 +173,11 @@ public final class Transaction extends TransactionPart {
                 .thenAccept(statement::completeWithReply));
   }
 
+  /** Tests whether this transaction exists only to hold or await a session-level advisory lock. */
+  boolean isSessionLock() {
+    return holdsSessionLock || (lastStatement != null && lastStatement.profile.takesSessionLock);
+  }
+
   private void acquireSessionLock(PendingStatement statement) {
     shard.restartOnFailure(
         sharedLocks

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import java.util.stream.Stream;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
@@ -71,13 +72,23 @@ public final class TransactionTable implements TransactionControl {
     tableDrains = new TableDrains(shard.runtime().getEventLoop(), parts);
   }
 
-  public boolean isEmpty() {
-    return parts.listParts().isEmpty();
+  public boolean isEmpty(boolean ignoresSessionLocks) {
+    return streamTransactions(ignoresSessionLocks).findAny().isEmpty();
   }
 
   /** Omits the autocommit statements that run alone. */
-  public boolean hasClientTransaction() {
-    return parts.listParts().stream().anyMatch(transaction -> !transaction.isAutocommit);
+  public boolean hasClientTransaction(boolean ignoresSessionLocks) {
+    return streamTransactions(ignoresSessionLocks)
+        .anyMatch(transaction -> !transaction.isAutocommit);
+  }
+
+  public boolean hasSessionLock() {
+    return parts.listParts().stream().anyMatch(Transaction::isSessionLock);
+  }
+
+  private Stream<Transaction> streamTransactions(boolean ignoresSessionLocks) {
+    return parts.listParts().stream()
+        .filter(transaction -> !(ignoresSessionLocks && transaction.isSessionLock()));
   }
 
   public boolean hasOpenTransaction(long sessionId) {

@@ -149,7 +149,7 @@ final class RestartCommand implements Callable<Integer> {
     List<ClusterStatus.Shard> replicatedShards =
         dependentShards.stream().filter(shard -> shard.nodes().size() > 1).toList();
     for (ClusterStatus.Shard shard : replicatedShards) {
-      ShardSwitchoverCommand.switchPrimary(job, shard, null, false);
+      ShardSwitchoverCommand.switchPrimary(job, shard, null, /* force= */ false, /* isRestart= */ true);
     }
     if (node.role() != Role.SHARD || replicatedShards.isEmpty()) {
       if (node.role() == Role.SHARD && !dependentShards.isEmpty()) {
@@ -160,7 +160,7 @@ final class RestartCommand implements Callable<Integer> {
     }
     for (ClusterStatus.Shard shard : replicatedShards) {
       ShardSwitchoverCommand.switchPrimary(
-          job, waitForShards(job).getShard(shard.name()), shard.primary(), false);
+          job, waitForShards(job).getShard(shard.name()), shard.primary(), /* force= */ false, /* isRestart= */ true);
     }
     waitForShards(job);
   }
@@ -174,7 +174,7 @@ final class RestartCommand implements Callable<Integer> {
     }
     NodeConfig agent = config.getNode(Objects.requireNonNull(node.agent()));
     try (var client = new ControlClient(RpcSecurity.from(config))) {
-      client.call(agent.getRpcAddress(), Replication.DRAIN_METHOD, shardId, Empty.class);
+      Replication.drainShard(client, agent.getRpcAddress(), shardId, /* isRestart= */ true);
     }
   }
 

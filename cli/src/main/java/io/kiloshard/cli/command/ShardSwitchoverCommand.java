@@ -46,7 +46,7 @@ final class ShardSwitchoverCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             shardName + " has no standby; 'kiloshard shard add-standby' adds one");
       }
-      ClusterStatus after = switchPrimary(job, before, target, force);
+      ClusterStatus after = switchPrimary(job, before, target, force, /* isRestart= */ false);
       options.getOutput().println(after.getShard(shardName).primary());
     }
     return ExitCode.OK;
@@ -54,11 +54,11 @@ final class ShardSwitchoverCommand implements Callable<Integer> {
 
   /** Returns once the new primary serves and its standbys have caught up. */
   static ClusterStatus switchPrimary(
-      AdminJob job, ClusterStatus.Shard before, @Nullable String target, boolean force)
+      AdminJob job, ClusterStatus.Shard before, @Nullable String target, boolean force, boolean isRestart)
       throws IOException, InterruptedException {
     job.getController()
         .sendRequest(
-            PrimaryChange.METHOD, new PrimaryChange(before.id(), before.term(), target, force));
+            PrimaryChange.METHOD, new PrimaryChange(before.id(), before.term(), target, force, isRestart));
     int expectedCount = force ? 0 : before.promotableStandbys().size();
     return job.waitForStatus(
             TIMEOUT,

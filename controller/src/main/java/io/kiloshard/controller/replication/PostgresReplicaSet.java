@@ -228,12 +228,9 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
-  public void drainAgent(String node) {
-    client.call(
-        shard.getNode(node).agentAddress().toSocketAddress(),
-        Replication.DRAIN_METHOD,
-        shard.id(),
-        Empty.class);
+  public void drainAgent(String node, boolean isRestart) {
+    Replication.drainShard(
+        client, shard.getNode(node).agentAddress().toSocketAddress(), shard.id(), isRestart);
   }
 
   @Override

@@ -59,8 +59,8 @@ interface ReplicaSet {
   /** Returns true if the node's agent serves the shard under a read lease. */
   boolean enableLease(String node);
 
-  /** Returns once the node's agent has no running work and admits none for some seconds. */
-  void drainAgent(String node);
+  /** Returns once the node's agent has no running work and admits none for some seconds. See {@link PrimaryChange#isRestart}. */
+  void drainAgent(String node, boolean isRestart);
 
   /** Ends recovery on the node, after it has replayed all the WAL that it has acknowledged. */
   void promoteNode(String node);

@@ -117,7 +117,7 @@ public final class ReplicationManager {
       // This keeps the shutdown checkpoint, and so the pause of the shard, short.
       replicas.startCheckpoint(shard.primary()).get();
       synchronized (this) {
-        replicator.startSwitchover(change.term(), target);
+        replicator.startSwitchover(change.term(), target, change.isRestart());
       }
     }
 

@@ -90,7 +90,7 @@ final class ShardReplicator {
    * Drains and cleanly restarts the primary, so that the next rounds elect {@code target}, or any
    * promotable standby if that is null. Does nothing once {@code term} has ended.
    */
-  void startSwitchover(long term, @Nullable String target) {
+  void startSwitchover(long term, @Nullable String target, boolean isRestart) {
     Map<String, NodeStatus> statuses = replicas.probeNodes();
     ReplicationState state = requireClaim(statuses).getState();
     if (state.term() != term) {
@@ -120,7 +120,7 @@ final class ShardReplicator {
                     new SqlException(
                         SqlState.UNAVAILABLE,
                         "the agent of " + names.getFirst() + " does not answer"));
-    replicas.drainAgent(state.primary());
+    replicas.drainAgent(state.primary(), isRestart);
     preferredPrimary = successor;
     primarySeenMillis = replicas.getMonotonicMillis();
     replicas.restartNode(state.primary(), Repair.NONE, successor);

@@ -42,7 +42,7 @@ final class SimulatedController implements ReplicaSet {
   }
 
   void startSwitchover() {
-    runExclusively(() -> replicator.startSwitchover(simulation.stored.value().term(), null));
+    runExclusively(() -> replicator.startSwitchover(simulation.stored.value().term(), null, false));
   }
 
   void forcePrimary(long term, String target) {
@@ -177,7 +177,7 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
-  public void drainAgent(String node) {
+  public void drainAgent(String node, boolean isRestart) {
     simulation.interleaveFaults();
   }
 

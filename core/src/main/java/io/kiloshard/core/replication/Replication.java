@@ -1,5 +1,10 @@
 package io.kiloshard.core.replication;
 
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.SqlException;
+import java.net.InetSocketAddress;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.shard.ChangeBatch;
@@ -42,6 +47,9 @@ public final class Replication {
   /** Agent method, given a shard ID: stops admitting work and returns once none is running. */
   public static final String DRAIN_METHOD = "replication.drain";
 
+  /** As {@link #DRAIN_METHOD}, but session-level advisory locks do not make it fail. */
+  public static final String RESTART_DRAIN_METHOD = "replication.drain_for_restart";
+
   /** Agent method that does nothing. */
   public static final String PING_METHOD = "replication.ping";
 
@@ -58,6 +66,20 @@ public final class Replication {
       Pattern.compile("application_name=([\\w-]+)");
 
   private Replication() {}
+
+  /** Calls {@link #RESTART_DRAIN_METHOD} if {@code isRestart}, otherwise {@link #DRAIN_METHOD}. */
+  public static void drainShard(
+      ControlClient client, InetSocketAddress agent, int shardId, boolean isRestart) {
+    try {
+      client.call(agent, isRestart ? RESTART_DRAIN_METHOD : DRAIN_METHOD, shardId, Empty.class);
+    } catch (SqlException e) {
+      if (!isRestart || !e.hasSqlState(SqlState.UNDEFINED_OBJECT)) {
+        throw e;
+      }
+      // An agent of an earlier release lacks the method.
+      client.call(agent, DRAIN_METHOD, shardId, Empty.class);
+    }
+  }
 
   /**
    * Returns the name under which commits wait for one server process. PostgreSQL accepts the

@@ -1,5 +1,9 @@
 package io.kiloshard.tests.lifecycle;
 
+import io.kiloshard.tests.harness.Sql;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -122,6 +126,51 @@ class RollingRestartTest {
       assertThat(load.getErrors())
           .extracting(SQLException::getSQLState)
           .isSubsetOf("57P01", "57P03", "08001", "08006");
+    }
+  }
+
+  /** The home shard is restarted without a standby, and then by switchovers. */
+  @Test
+  void completesWhileSessionsHoldAndAwaitAnAdvisoryLock() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.builder().withShards(1).withAgents(1).withProxies(1).start();
+        var load = TransferLoad.start(cluster, new Properties());
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var isStopped = new AtomicBoolean();
+      try {
+        for (int index = 0; index < 2; index++) {
+          executor.execute(() -> holdAdvisoryLock(cluster, isStopped));
+        }
+        Polling.waitUntil("one session awaits the lock", cluster::hasLockWaiter);
+        cluster.runCommand("restart");
+
+        cluster.runCommand("shard", "add-standby", "shard-0");
+        Polling.waitUntil("one session awaits the lock", cluster::hasLockWaiter);
+        assertThat(cluster.tryCommand("shard", "switchover", "shard-0").errorOutput())
+            .contains("session-level advisory lock");
+        cluster.runCommand("restart");
+      } finally {
+        isStopped.set(true);
+      }
+
+      load.waitForProgress();
+      assertThat(load.getErrors())
+          .extracting(SQLException::getSQLState)
+          .isSubsetOf("57P01", "57P03", "08001", "08006");
+    }
+  }
+
+  /** Like an application's leader election, this takes the lock again after each disconnection. */
+  private static void holdAdvisoryLock(TestCluster cluster, AtomicBoolean isStopped) {
+    while (!isStopped.get()) {
+      try (Connection connection = cluster.openConnection()) {
+        Sql.executeSql(connection, "SELECT pg_advisory_lock(1)");
+        while (!isStopped.get()) {
+          Sql.executeSql(connection, "SELECT pg_sleep(0.05)");
+        }
+      } catch (SQLException lostLock) {
+        LockSupport.parkNanos(50_000_000);
+      }
     }
   }
 
