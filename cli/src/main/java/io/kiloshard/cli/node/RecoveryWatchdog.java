@@ -21,8 +21,16 @@ public final class RecoveryWatchdog {
   public static final String REQUEST_FILE_NAME = "offline-recovery.signal";
 
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryWatchdog.class);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final int MAX_IDLE_POLL_COUNT = 5;
+
+  /** Each poll lists all processes of the host, and most servers have started before the first. */
+  private static final Duration INITIAL_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_IDLE_POLL_COUNT = 20;
+
+  /** The limit while replay sleeps, and the server has no upstream or is rejected by it. */
+  private static final int MAX_STARVED_POLL_COUNT = 3;
+
   private static final Pattern REPLAY_TITLE = Pattern.compile(": startup .*([0-9A-F]{16})");
 
   private final Process server;
@@ -30,6 +38,8 @@ public final class RecoveryWatchdog {
   private String lastSegment = "";
   private long receiverPid;
   private String receiverTitle = "";
+  private int idlePollCount;
+  private int starvedPollCount;
 
   private RecoveryWatchdog(Process server, Path directory) {
     this.server = server;
@@ -46,9 +56,9 @@ public final class RecoveryWatchdog {
   }
 
   private void pollUntilStarted() throws IOException, InterruptedException {
-    int idlePollCount = 0;
-    while (!server.waitFor(POLL_INTERVAL) && Files.exists(directory.resolve("standby.signal"))) {
-      idlePollCount = detectProgress() ? 0 : idlePollCount + 1;
+    while (!server.waitFor(lastSegment.isEmpty() ? INITIAL_POLL_INTERVAL : POLL_INTERVAL)
+        && Files.exists(directory.resolve("standby.signal"))) {
+      updatePollCounts();
       if (lastSegment.isEmpty()) {
         // The server is still synchronizing its files, and postmaster.pid may be stale.
         continue;
@@ -57,7 +67,7 @@ public final class RecoveryWatchdog {
           .noneMatch("starting"::equals)) {
         return;
       }
-      if (idlePollCount >= MAX_IDLE_POLL_COUNT) {
+      if (idlePollCount >= MAX_IDLE_POLL_COUNT || starvedPollCount >= MAX_STARVED_POLL_COUNT) {
         LOG.warn("Recovery in {} stalled before accepting connections", directory);
         DurableFiles.writeAtomically(directory.resolve(REQUEST_FILE_NAME), "");
         Signals.sendSignal("INT", List.of(server.pid()));
@@ -66,27 +76,36 @@ public final class RecoveryWatchdog {
     }
   }
 
-  private boolean detectProgress() {
+  private void updatePollCounts() {
     boolean progressed = false;
+    boolean isReplayAsleep = false;
+    boolean hasUpstream = false;
     for (ProcessHandle child : server.children().toList()) {
-      String title = readTitle(child);
+      String title = readProcessFile(child, "cmdline");
       Matcher replay = REPLAY_TITLE.matcher(title);
-      if (replay.find() && replay.group(1).compareTo(lastSegment) > 0) {
-        lastSegment = replay.group(1);
-        progressed = true;
-      } else if (title.contains(": walreceiver streaming")) {
-        // A diverged server also receives WAL, but restarts its receiver each time.
-        progressed |= child.pid() == receiverPid && !title.equals(receiverTitle);
+      if (replay.find()) {
+        isReplayAsleep = readProcessFile(child, "status").contains("State:\tS");
+        if (replay.group(1).compareTo(lastSegment) > 0) {
+          lastSegment = replay.group(1);
+          progressed = true;
+        }
+      } else if (title.contains(": walreceiver")) {
+        // A diverged or rejected server restarts its receiver, which then has another process ID.
+        hasUpstream = child.pid() == receiverPid;
         receiverPid = child.pid();
-        receiverTitle = title;
+        if (title.contains(": walreceiver streaming")) {
+          progressed |= hasUpstream && !title.equals(receiverTitle);
+          receiverTitle = title;
+        }
       }
     }
-    return progressed;
+    idlePollCount = progressed ? 0 : idlePollCount + 1;
+    starvedPollCount = progressed || hasUpstream || !isReplayAsleep ? 0 : starvedPollCount + 1;
   }
 
-  private static String readTitle(ProcessHandle process) {
+  private static String readProcessFile(ProcessHandle process, String fileName) {
     try {
-      return Files.readString(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), fileName));
     } catch (IOException e) {
       // The process has exited.
       return "";
