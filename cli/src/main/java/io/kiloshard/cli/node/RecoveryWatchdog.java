@@ -23,7 +23,7 @@ public final class RecoveryWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryWatchdog.class);
 
   /** Each poll lists all processes of the host, and most servers have started before the first. */
-  private static final Duration INITIAL_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration INITIAL_POLL_INTERVAL = Duration.ofMillis(500);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_IDLE_POLL_COUNT = 20;
@@ -100,7 +100,8 @@ public final class RecoveryWatchdog {
       }
     }
     idlePollCount = progressed ? 0 : idlePollCount + 1;
-    starvedPollCount = progressed || hasUpstream || !isReplayAsleep ? 0 : starvedPollCount + 1;
+    int previousCount = progressed ? 0 : starvedPollCount;
+    starvedPollCount = isReplayAsleep && !hasUpstream ? previousCount + 1 : 0;
   }
 
   private static String readProcessFile(ProcessHandle process, String fileName) {

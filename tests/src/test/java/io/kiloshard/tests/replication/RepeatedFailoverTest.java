@@ -1,5 +1,8 @@
 package io.kiloshard.tests.replication;
 
+import io.kiloshard.tests.harness.TimeBounds;
+import org.junit.jupiter.api.Tag;
+import java.time.Duration;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,9 +71,7 @@ class RepeatedFailoverTest extends FailoverFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-subtransactions-delay-recovery.md",
-      withExceptions = TimeoutException.class)
+  @Tag(TimeBounds.TAG)
   void resumesWithinFiveSecondsOfACrashDuringManySubtransactions() throws Exception {
     startCluster(1);
     try (var connection = cluster.openConnection()) {
@@ -81,9 +82,8 @@ class RepeatedFailoverTest extends FailoverFixture {
 
     load.verifyProgress("crashed primary and standby");
 
-    if (System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(5)) {
-      throw new TimeoutException("writes resumed more than 5 s after the crash");
-    }
+    TimeBounds.checkBound(
+        "recovery with many subtransactions", System.nanoTime() - startNanos, Duration.ofSeconds(5));
   }
 
   @Test
