@@ -1,5 +1,13 @@
 package io.kiloshard.metadata;
 
+import org.apache.curator.framework.imps.CuratorFrameworkState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Arrays;
+import java.time.Duration;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.error.SqlException;
@@ -28,6 +36,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * may be stale; only a compare-and-set proves that it was current.
  */
 public final class MetadataStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataStore.class);
+  private static final Duration RESTORE_RETRY_DELAY = Duration.ofSeconds(1);
   private static final String ROOT = "/kiloshard/";
   private static final String ROUTING_PATH = "routing";
   private static final String ELECTION_PREFIX = "elections/";
@@ -105,17 +115,46 @@ public final class MetadataStore implements AutoCloseable {
     return false;
   }
 
-  /** As {@link #watchRecord}, with strictly increasing routing versions. */
+  /**
+   * As {@link #watchRecord}, with strictly increasing routing versions. Running nodes ignore lower
+   * ones, so this also writes back a table that ZooKeeper has lost.
+   */
   public void watchRoutingTable(Consumer<RoutingTable> listener) {
-    var highestVersion = new AtomicLong(-1);
+    // A watch calls its listener on one thread at a time.
+    var newestTable = new AtomicReference<@Nullable RoutingTable>();
     watchRecord(
         ROUTING_PATH,
         RoutingTable.class,
         table -> {
-          if (highestVersion.getAndAccumulate(table.version(), Math::max) < table.version()) {
+          RoutingTable known = newestTable.get();
+          if (known == null || known.version() < table.version()) {
+            newestTable.set(table);
             listener.accept(table);
+          } else if (lacksChanges(table, known)) {
+            Thread.startVirtualThread(() -> restoreRoutingTable(known));
           }
         });
+  }
+
+  /** The new version also exceeds those that were issued again after the loss. */
+  private void restoreRoutingTable(RoutingTable known) {
+    while (client.getState() == CuratorFrameworkState.STARTED) {
+      try {
+        updateRecord(
+            ROUTING_PATH,
+            RoutingTable.class,
+            stored -> lacksChanges(stored, known) ? known.withVersion(known.version() + 1) : stored);
+        return;
+      } catch (MetadataException e) {
+        LOG.warn("Cannot restore routing version {} yet: {}", known.version(), e.getMessage());
+        LockSupport.parkNanos(RESTORE_RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  private static boolean lacksChanges(RoutingTable stored, RoutingTable known) {
+    return stored.version() <= known.version()
+        && !Arrays.equals(Json.encode(stored), Json.encode(known));
   }
 
   /**

@@ -61,7 +61,7 @@ class MetadataStoreTest {
   }
 
   @Test
-  void notifiesWatcherOfEachNewRoutingVersion() {
+  void notifiesWatcherOfEachNewRoutingVersionAndRestoresALostOne() {
     List<Long> versions = new CopyOnWriteArrayList<>();
     store.watchRoutingTable(table -> versions.add(table.version()));
     var shard = ShardInfo.createInitial(0, "shard-0", "identity", List.of());
@@ -71,6 +71,18 @@ class MetadataStoreTest {
     assertThat(store.updateRoutingTable(table -> table).version()).isZero();
     store.updateRoutingTable(table -> table.withShard(shard.withState(ShardInfo.State.ACTIVE)));
     waitUntil("version 1 arrives", () -> versions.equals(List.of(0L, 1L)));
+
+    // A forced start can lower the version, which later changes then raise to the known one.
+    for (long lostCount : List.of(1L, 0L)) {
+      long version = versions.getLast();
+      store.updateRecord(
+          "routing",
+          RoutingTable.class,
+          table -> table.withShard(shard).withVersion(version - lostCount));
+      waitUntil("the lost table is restored", () -> versions.getLast() == version + 1);
+      assertThat(store.readRoutingTable().orElseThrow().shards())
+          .containsExactly(shard.withState(ShardInfo.State.ACTIVE));
+    }
   }
 
   @Test

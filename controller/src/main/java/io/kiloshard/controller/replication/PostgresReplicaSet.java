@@ -152,6 +152,11 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
+  public ShardInfo getCachedShard() {
+    return shard;
+  }
+
+  @Override
   public Set<String> listNodeNames() {
     return shard.nodes().stream().map(ShardNode::name).collect(Collectors.toSet());
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.replication.RestartRequest.Repair;
 import io.kiloshard.metadata.Versioned;
 import java.util.Map;
@@ -32,6 +33,9 @@ interface ReplicaSet {
 
   /** Returns the term in the routing table. */
   long getPublishedTerm();
+
+  /** Returns the shard's entry in the last routing table that this controller has seen. */
+  ShardInfo getCachedShard();
 
   /** Returns the shard's nodes in the routing table. */
   Set<String> listNodeNames();

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.metadata.MetadataStore;
@@ -79,6 +80,25 @@ public record ReplicationState(
         servedIncarnation,
         false,
         generation);
+  }
+
+  /** Whether the routing table's entry {@code shard} names a term that this record has lost. */
+  boolean lacksTerm(ShardInfo shard) {
+    return shard.term() > term || (shard.term() == term && !shard.primary().equals(primary));
+  }
+
+  /** Continues from the term of {@code shard}, since only a later one can be published. */
+  ReplicationState withLostTerm(ShardInfo shard) {
+    return new ReplicationState(
+            formatVersion,
+            shard.term(),
+            shard.primary(),
+            0,
+            Map.of(),
+            minimumLsn,
+            servedIncarnation,
+            false,
+            metadataGeneration);
   }
 
   ReplicationState withPromotable(long incarnation, Map<String, Long> standbys, long lsn) {

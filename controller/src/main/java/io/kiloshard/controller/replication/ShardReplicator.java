@@ -56,6 +56,11 @@ final class ShardReplicator {
     if (current == null) {
       return;
     }
+    // Running nodes restore a routing table that ZooKeeper has lost, but not this record.
+    if (current.getState().lacksTerm(replicas.getCachedShard())) {
+      standbys = null;
+      current.writeState(current.getState().withLostTerm(replicas.getCachedShard()));
+    }
     if (needsNewPrimary(current.getState(), statuses)) {
       electPrimary(current, statuses);
     }

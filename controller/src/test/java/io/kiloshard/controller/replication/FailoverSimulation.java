@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
@@ -38,7 +39,7 @@ final class FailoverSimulation {
       new Versioned<>(ReplicationState.createInitial(1, "replica-0"), 0);
   long nowMillis;
   long metadataGeneration;
-  long publishedTerm;
+  ShardInfo publishedShard = ShardInfo.createInitial(0, "replica-0", "identity", List.of());
   int removalCount;
 
   final List<SimulatedController> controllers = new ArrayList<>();

@@ -116,6 +116,21 @@ class FailureDetectionTest {
     assertThat(simulation.stored.value().primary()).isEqualTo(current).isNotEqualTo(deposed.name);
   }
 
+  @Test
+  void publishesTheNextPrimaryAfterTheRecordHasLostPublishedTerms() {
+    simulation.runForMillis(10_000);
+    String first = simulation.stored.value().primary();
+    simulation.publishedShard = simulation.publishedShard.withPrimary(first, 9);
+    simulation.runForMillis(3000);
+
+    simulation.nodes.get(first).running = false;
+    simulation.runForMillis(3000);
+
+    assertThat(simulation.publishedShard.primary())
+        .isEqualTo(simulation.stored.value().primary())
+        .isNotEqualTo(first);
+  }
+
   private SimulatedNode isolatePrimary() {
     simulation.runForMillis(10_000);
     SimulatedNode primary = simulation.nodes.get(simulation.stored.value().primary());

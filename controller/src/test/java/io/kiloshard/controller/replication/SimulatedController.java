@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -111,12 +112,19 @@ final class SimulatedController implements ReplicaSet {
   @Override
   public void publishPrimary(String node, long term) {
     // Clients try every node, as with arbitrarily stale routing.
-    simulation.publishedTerm = Math.max(simulation.publishedTerm, term);
+    if (simulation.publishedShard.term() < term) {
+      simulation.publishedShard = simulation.publishedShard.withPrimary(node, term);
+    }
   }
 
   @Override
   public long getPublishedTerm() {
-    return simulation.publishedTerm;
+    return simulation.publishedShard.term();
+  }
+
+  @Override
+  public ShardInfo getCachedShard() {
+    return simulation.publishedShard;
   }
 
   @Override
