@@ -11,6 +11,9 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Cut {
   final Set<Integer> refusedShardIds = new HashSet<>();
 
+  /** Those of {@link #refusedShardIds} that are not being served, or whose connection was lost. */
+  final Set<Integer> unavailableShardIds = new HashSet<>();
+
   private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final ShardTransport transport;
   private List<Integer> shardIds;

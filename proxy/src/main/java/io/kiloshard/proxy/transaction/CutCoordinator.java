@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  * Takes cuts in two rounds: the shards report their clocks, and then take their snapshots at a
  * timestamp above all of them. Cuts need no order among themselves, so each event loop has its own
  * coordinator. A shard that is unavailable is left out, and refuses the cut's statements later. A
- * transaction cannot take its cut again, so it first waits for a change of primary or a planned
+ * transaction cannot take its cut again, so it first waits for a change of primary or a
  * restart.
  */
 public final class CutCoordinator {
@@ -45,7 +45,7 @@ public final class CutCoordinator {
 
   private final ShardTransport transport;
 
-  /** Since when each shard has refused the cuts of transactions. */
+  /** Since when each shard has been missing from the cuts of transactions. */
   private final Map<Integer, Long> refusalStartNanos = new HashMap<>();
 
   /** Each has left a request unanswered for a long time, and is left out until it answers. */
@@ -97,16 +97,22 @@ public final class CutCoordinator {
   }
 
   private CompletableFuture<Cut> takeTransactionCut(Supplier<Collection<Integer>> shardIds) {
-    return takeCut(CutRequest.forTransaction(shardIds.get()))
+    CutRequest request = CutRequest.forTransaction(shardIds.get());
+    return takeCut(request)
         .thenCompose(
             cut -> {
-              refusalStartNanos.keySet().retainAll(cut.refusedShardIds);
+              var missingShardIds = new HashSet<>(request.shardIds());
+              cut.getShardIds().forEach(missingShardIds::remove);
+              missingShardIds.addAll(cut.refusedShardIds);
+              refusalStartNanos.keySet().retainAll(missingShardIds);
               boolean isWaiting = false;
-              for (int shardId : cut.refusedShardIds) {
+              for (int shardId : missingShardIds) {
                 long startNanos =
                     refusalStartNanos.computeIfAbsent(shardId, _ -> transport.getNanos());
                 isWaiting |=
-                    transport.expectsShortOutage(shardId)
+                    (transport.expectsShortOutage(shardId)
+                            || (cut.unavailableShardIds.contains(shardId)
+                                && transport.mayBeRestarting(shardId)))
                         && transport.getNanos() - startNanos < RetryState.TIMEOUT_NANOS;
               }
               if (!isWaiting) {
@@ -196,6 +202,9 @@ public final class CutCoordinator {
                     replies.put(shardId, completed);
                   } else {
                     cut.refusedShardIds.add(shardId);
+                    if (received.isOutcomeUnknown() || (received instanceof ShardReply.NotExecuted refusal && refusal.reason() == ShardReply.Reason.UNAVAILABLE)) {
+                      cut.unavailableShardIds.add(shardId);
+                    }
                   }
                 }));
       }

@@ -113,6 +113,12 @@ public final class ShardClient implements ShardTransport {
     return view.isRestarting(shardId) || (endpoint != null && endpoint.agents.size() > 1);
   }
 
+  @Override
+  public boolean mayBeRestarting(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint != null && endpoint.getOutageNanos() < endpoint.getExpectedOutageNanos();
+  }
+
   public ClusterView getView() {
     return view;
   }

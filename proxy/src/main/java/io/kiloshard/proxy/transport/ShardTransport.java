@@ -19,6 +19,11 @@ public interface ShardTransport {
     return false;
   }
 
+  /** Whether a shard that refuses requests has done so for less time than a restart takes. */
+  default boolean mayBeRestarting(int shardId) {
+    return false;
+  }
+
   /** Reads a monotonic clock. */
   long getNanos();
 }
