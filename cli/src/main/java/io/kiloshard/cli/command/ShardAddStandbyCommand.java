@@ -40,7 +40,12 @@ final class ShardAddStandbyCommand implements Callable<Integer> {
       var _ =
           job.waitForStatus(
               ChronoUnit.FOREVER.getDuration(),
-              status -> status.getShard(shardName).promotableStandbys().contains(standby.name()));
+              status -> {
+                ClusterStatus.Shard shard = status.getShard(shardName);
+                // A failover or an election can promote the node between two polls.
+                return shard.promotableStandbys().contains(standby.name())
+                    || shard.primary().equals(standby.name());
+              });
       options.getOutput().println(standby.name());
     }
     return ExitCode.OK;

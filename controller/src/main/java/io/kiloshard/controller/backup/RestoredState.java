@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.config.ClusterConfig;
@@ -33,7 +34,7 @@ public final class RestoredState {
   /** Creates the records of a new or restored cluster, unless ZooKeeper has them. */
   public static void createRecords(ClusterConfig config, String nodeName, ClusterState state) {
     if (!exists(config, nodeName) || state.getCachedTable().isPresent()) {
-      state.createRecords(config.createInitialRoutingTable(), MovePlan.EMPTY);
+      state.createRecords(createFoundingTable(config), MovePlan.EMPTY);
       return;
     }
     RestorePoint point;
@@ -53,6 +54,19 @@ public final class RestoredState {
                   .withState(shard.state()));
     }
     state.createRecords(table, point.plan());
+  }
+
+  /** After a loss of ZooKeeper's data, an added standby can have the only copy of some writes. */
+  private static RoutingTable createFoundingTable(ClusterConfig config) {
+    RoutingTable table = config.createInitialRoutingTable();
+    for (ShardInfo initial : table.shards()) {
+      ShardInfo shard = initial;
+      for (NodeConfig node : config.getShardNodes(initial.name())) {
+        shard = shard.withNode(config.createShardNode(node));
+      }
+      table = table.withShard(shard);
+    }
+    return table;
   }
 
   /** Differs from the original's, so that neither cluster serves a disk of the other. */
