@@ -1,5 +1,6 @@
 package io.kiloshard.tests.fault;
 
+import io.kiloshard.core.config.Setting;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -30,7 +31,8 @@ class RestartErrorsTest {
 
   @BeforeAll
   static void startCluster() throws SQLException {
-    cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+    // A snapshot leaves a silent shard out after 1.15 s, which the failover must outlast.
+    cluster = TestCluster.builder().withShards(2).withProxies(1).withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 2000).start();
     cluster.runCommand("shard", "add-standby", "shard-1");
     try (Connection connection = cluster.openConnection()) {
       executeSql(
