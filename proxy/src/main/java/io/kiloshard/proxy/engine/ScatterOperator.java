@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
 import io.kiloshard.proxy.engine.bucket.KeyPruner;
@@ -13,6 +15,7 @@ import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.engine.paging.LookupSearch;
 import io.kiloshard.proxy.engine.paging.ScatterPlan;
 import io.kiloshard.proxy.routing.ScatterGateway;
+import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.MergeSortNode;
 import io.kiloshard.sql.plan.RowSourceNode;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a {@link ScatterNode} together with the {@link MergeSortNode} and {@link LimitNode} above
  * it, since the order and the range decide what each shard is asked for.
  */
-final class ScatterOperator implements Operator {
+final class ScatterOperator implements CursorOperator {
   private final ScatterNode scatter;
   private final ShardQuery query;
   private final List<SortKey> sortKeys;
@@ -120,8 +123,9 @@ final class ScatterOperator implements Operator {
 
   /** Returns all rows of each owner of {@code buckets}, for {@link #mergeResults}. */
   CompletableFuture<List<Result>> readShards(
-      QueryContext context, BucketSet buckets, Parameters parameters) {
-    return merger.readShards(context.getGateway(), buckets, query.selectArguments(parameters));
+      QueryContext context, BucketSet buckets, Parameters parameters, short[] trailingFormats) {
+    return merger.readShards(
+        context.getGateway(), buckets, query.selectArguments(parameters), trailingFormats);
   }
 
   CompletableFuture<Result> mergeResults(List<Result> results, RowRange rows) {
@@ -133,7 +137,44 @@ final class ScatterOperator implements Operator {
     return sortKeys.isEmpty() && resolveRange(range, parameters).offset() == 0;
   }
 
-  CompletableFuture<Result> openCursor(QueryContext context, Parameters parameters) {
+  @Override
+  public boolean isPlainRead() {
+    return scatter.locking().isEmpty() && query.statement().access() == ShardStatement.Access.READ;
+  }
+
+  @Override
+  public boolean canOpenCursor() {
+    return !scatter.locking().isEmpty() && !range.hasLimit();
+  }
+
+  @Override
+  public CompletableFuture<Result> openCursor(
+      QueryContext context, Parameters parameters, int maxBytes) {
+    if (canFetchOnDemand(parameters)) {
+      return openUnsortedCursor(context, parameters);
+    }
+    RowRange rows = resolveRange(range, parameters);
+    return merger
+        .openPortals(
+            context.getGateway(), resolveBuckets(parameters), query.selectArguments(parameters))
+        .thenApply(
+            portals ->
+                new Result(
+                    RowBatch.EMPTY,
+                    "",
+                    new WholeFetch(
+                        portals.stream().map(ShardResult::result).toList(),
+                        () -> merger.mergePortals(portals, rows),
+                        maxBytes)));
+  }
+
+  /** Tests whether the result is the shards' rows, in any order and without a limit. */
+  boolean returnsUnmergedRows(Parameters parameters) {
+    return canFetchOnDemand(parameters)
+        && resolveRange(range, parameters).limit() == ScatterPlan.NO_LIMIT;
+  }
+
+  CompletableFuture<Result> openUnsortedCursor(QueryContext context, Parameters parameters) {
     var call =
         new ShardCall(
             query.statement().appendSql(" " + scatter.locking()),

@@ -72,6 +72,9 @@ public final class Transaction {
   /** The requests that can have changed data, and that no savepoint has undone. */
   private long changeCount;
 
+  /** See {@link #takeChangedTables}. */
+  private TableSet changedTables = TableSet.EMPTY;
+
   private boolean hasChangedClientData;
   private Runnable commitListener = () -> {};
 
@@ -181,6 +184,12 @@ public final class Transaction {
     return participant != null && participant.written;
   }
 
+  /** Whether it has written or locked one of {@code tables} on the shard. */
+  public boolean hasWritten(int shardId, TableSet tables) {
+    Participant participant = participants.get(shardId);
+    return participant != null && participant.writtenTables.intersects(tables);
+  }
+
   public boolean hasWrittenInReadWriteMode(int shardId) {
     Participant participant = participants.get(shardId);
     return participant != null && participant.hasWrittenInReadWriteMode;
@@ -194,6 +203,13 @@ public final class Transaction {
     for (Participant participant : participants.values()) {
       tables = tables.union(participant.writtenTables);
     }
+    return tables;
+  }
+
+  /** Returns the tables whose rows it may have changed since the last call of this method. */
+  public TableSet takeChangedTables() {
+    TableSet tables = changedTables;
+    changedTables = TableSet.EMPTY;
     return tables;
   }
 
@@ -269,6 +285,16 @@ public final class Transaction {
         .toList();
   }
 
+  /** Returns those of {@code shardIds} that may have other settings than {@code expected}. */
+  public List<Integer> listShardsWithOtherSettings(
+      List<Integer> shardIds, SessionSettings expected) {
+    return participants.values().stream()
+        .filter(participant -> !expected.equals(participant.settings))
+        .map(participant -> participant.shardId)
+        .filter(shardIds::contains)
+        .toList();
+  }
+
   private CompletableFuture<ShardReply> enqueueRequest(
       int shardId,
       ShardStatement statement,
@@ -302,7 +328,11 @@ public final class Transaction {
                   } else if (writes) {
                     participant.written = true;
                     participant.hasWrittenInReadWriteMode |= !isReadOnly;
-                    changeCount += WriteEffects.mayHaveChangedData(statement, received) ? 1 : 0;
+                    if (WriteEffects.mayHaveChangedData(statement, received)) {
+                      changeCount++;
+                      changedTables =
+                          changedTables.union(TableSet.of(statement.effects().writtenTables()));
+                    }
                     hasChangedClientData |=
                         WriteEffects.mayHaveChangedClientData(statement, received);
                     if (received instanceof ShardReply.Completed completed) {
