@@ -1,13 +1,5 @@
 package io.kiloshard.metadata;
 
-import org.apache.curator.framework.imps.CuratorFrameworkState;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Arrays;
-import java.time.Duration;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.error.SqlException;
@@ -15,20 +7,27 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.RoutingTable;
 import io.netty.util.NetUtil;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.imps.CuratorFrameworkState;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Versioned JSON records in ZooKeeper, under relative paths such as {@code jobs/7}. Thread-safe.
@@ -143,7 +142,8 @@ public final class MetadataStore implements AutoCloseable {
         updateRecord(
             ROUTING_PATH,
             RoutingTable.class,
-            stored -> lacksChanges(stored, known) ? known.withVersion(known.version() + 1) : stored);
+            stored ->
+                lacksChanges(stored, known) ? known.withVersion(known.version() + 1) : stored);
         return;
       } catch (MetadataException e) {
         LOG.warn("Cannot restore routing version {} yet: {}", known.version(), e.getMessage());

@@ -44,9 +44,13 @@ public final class ReplicatedPrimary {
             Replication.Primary.class,
             primary -> confirmPrimary(agent.getShard(primary.shardId()), primary.nodeName()))
         .registerMethod(
-            Replication.DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id), /* endsSessionLocks= */ false))
+            Replication.DRAIN_METHOD,
+            Integer.class,
+            id -> drainShard(agent.getShard(id), /* endsSessionLocks= */ false))
         .registerMethod(
-            Replication.RESTART_DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id), /* endsSessionLocks= */ true));
+            Replication.RESTART_DRAIN_METHOD,
+            Integer.class,
+            id -> drainShard(agent.getShard(id), /* endsSessionLocks= */ true));
     // The server's setting decides, because this agent's routing table may predate the standbys.
     agent.addActivationHook(
         shard -> {
@@ -142,7 +146,8 @@ public final class ReplicatedPrimary {
     }
   }
 
-  private static Empty drainShard(ShardRuntime shard, boolean endsSessionLocks) throws InterruptedException {
+  private static Empty drainShard(ShardRuntime shard, boolean endsSessionLocks)
+      throws InterruptedException {
     var drain = new Drain(List.of(shard));
     if (!(endsSessionLocks ? drain.waitUntilIdleExceptSessionLocks() : drain.waitUntilIdle())) {
       drain.cancel();

@@ -99,7 +99,8 @@ public final class Drain {
   private boolean tryStartDraining(boolean ignoresSessionLocks) {
     Predicate<ShardExecutor> hasNoTransaction =
         executor ->
-            !executor.hasTransactions(ignoresSessionLocks) && !executor.getResources().isolation().hasTransactionCut();
+            !executor.hasTransactions(ignoresSessionLocks)
+                && !executor.getResources().isolation().hasTransactionCut();
     if (!testAll(hasNoTransaction)) {
       return false;
     }

@@ -11,7 +11,6 @@ import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.rpc.ControlClient;
-import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.metadata.RestartNotice;
@@ -149,7 +148,8 @@ final class RestartCommand implements Callable<Integer> {
     List<ClusterStatus.Shard> replicatedShards =
         dependentShards.stream().filter(shard -> shard.nodes().size() > 1).toList();
     for (ClusterStatus.Shard shard : replicatedShards) {
-      ShardSwitchoverCommand.switchPrimary(job, shard, null, /* force= */ false, /* isRestart= */ true);
+      ShardSwitchoverCommand.switchPrimary(
+          job, shard, null, /* force= */ false, /* isRestart= */ true);
     }
     if (node.role() != Role.SHARD || replicatedShards.isEmpty()) {
       if (node.role() == Role.SHARD && !dependentShards.isEmpty()) {
@@ -160,7 +160,11 @@ final class RestartCommand implements Callable<Integer> {
     }
     for (ClusterStatus.Shard shard : replicatedShards) {
       ShardSwitchoverCommand.switchPrimary(
-          job, waitForShards(job).getShard(shard.name()), shard.primary(), /* force= */ false, /* isRestart= */ true);
+          job,
+          waitForShards(job).getShard(shard.name()),
+          shard.primary(),
+          /* force= */ false,
+          /* isRestart= */ true);
     }
     waitForShards(job);
   }

@@ -54,11 +54,16 @@ final class ShardSwitchoverCommand implements Callable<Integer> {
 
   /** Returns once the new primary serves and its standbys have caught up. */
   static ClusterStatus switchPrimary(
-      AdminJob job, ClusterStatus.Shard before, @Nullable String target, boolean force, boolean isRestart)
+      AdminJob job,
+      ClusterStatus.Shard before,
+      @Nullable String target,
+      boolean force,
+      boolean isRestart)
       throws IOException, InterruptedException {
     job.getController()
         .sendRequest(
-            PrimaryChange.METHOD, new PrimaryChange(before.id(), before.term(), target, force, isRestart));
+            PrimaryChange.METHOD,
+            new PrimaryChange(before.id(), before.term(), target, force, isRestart));
     int expectedCount = force ? 0 : before.promotableStandbys().size();
     return job.waitForStatus(
             TIMEOUT,

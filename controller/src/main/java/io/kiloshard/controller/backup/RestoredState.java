@@ -1,9 +1,9 @@
 package io.kiloshard.controller.backup;
 
-import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.RoutingTable;

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the new primary, or null for any promotable standby
  * @param force promotes {@code target} even if it may lack acknowledged writes
- * @param isRestart whether {@code restart} asks, which also closes the sessions that hold advisory locks
+ * @param isRestart whether {@code restart} asks, which also closes the sessions that hold advisory
+ *     locks
  */
-public record PrimaryChange(int shardId, long term, @Nullable String target, boolean force, boolean isRestart) {
+public record PrimaryChange(
+    int shardId, long term, @Nullable String target, boolean force, boolean isRestart) {
   public static final String METHOD = "replication.change_primary";
 }

@@ -1,7 +1,7 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.replication.RestartRequest.Repair;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.Versioned;
 import java.util.Map;
 import java.util.Set;
@@ -63,7 +63,10 @@ interface ReplicaSet {
   /** Returns true if the node's agent serves the shard under a read lease. */
   boolean enableLease(String node);
 
-  /** Returns once the node's agent has no running work and admits none for some seconds. See {@link PrimaryChange#isRestart}. */
+  /**
+   * Returns once the node's agent has no running work and admits none for some seconds. See {@link
+   * PrimaryChange#isRestart}.
+   */
   void drainAgent(String node, boolean isRestart);
 
   /** Ends recovery on the node, after it has replayed all the WAL that it has acknowledged. */

@@ -1,8 +1,8 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.metadata.Versioned;
 import java.util.Map;
@@ -90,15 +90,15 @@ public record ReplicationState(
   /** Continues from the term of {@code shard}, since only a later one can be published. */
   ReplicationState withLostTerm(ShardInfo shard) {
     return new ReplicationState(
-            formatVersion,
-            shard.term(),
-            shard.primary(),
-            0,
-            Map.of(),
-            minimumLsn,
-            servedIncarnation,
-            false,
-            metadataGeneration);
+        formatVersion,
+        shard.term(),
+        shard.primary(),
+        0,
+        Map.of(),
+        minimumLsn,
+        servedIncarnation,
+        false,
+        metadataGeneration);
   }
 
   ReplicationState withPromotable(long incarnation, Map<String, Long> standbys, long lsn) {

@@ -1,9 +1,9 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.Versioned;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package io.kiloshard.core.replication;
 
-import io.kiloshard.core.rpc.Empty;
-import io.kiloshard.core.rpc.ControlClient;
-import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.error.SqlException;
-import java.net.InetSocketAddress;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.ChangeBatch;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;

@@ -28,8 +28,7 @@ import java.util.function.Supplier;
  * Takes cuts in two rounds: the shards report their clocks, and then take their snapshots at a
  * timestamp above all of them. Cuts need no order among themselves, so each event loop has its own
  * coordinator. A shard that is unavailable is left out, and refuses the cut's statements later. A
- * transaction cannot take its cut again, so it first waits for a change of primary or a
- * restart.
+ * transaction cannot take its cut again, so it first waits for a change of primary or a restart.
  */
 public final class CutCoordinator {
   /** Doubles with each attempt. A lost proxy holds commits for twice as long. */
@@ -202,7 +201,9 @@ public final class CutCoordinator {
                     replies.put(shardId, completed);
                   } else {
                     cut.refusedShardIds.add(shardId);
-                    if (received.isOutcomeUnknown() || (received instanceof ShardReply.NotExecuted refusal && refusal.reason() == ShardReply.Reason.UNAVAILABLE)) {
+                    if (received.isOutcomeUnknown()
+                        || (received instanceof ShardReply.NotExecuted refusal
+                            && refusal.reason() == ShardReply.Reason.UNAVAILABLE)) {
                       cut.unavailableShardIds.add(shardId);
                     }
                   }

@@ -1,12 +1,12 @@
 package io.kiloshard.tests.fault;
 
-import io.kiloshard.core.config.Setting;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TimeBounds;
 import java.sql.Connection;
@@ -32,7 +32,12 @@ class RestartErrorsTest {
   @BeforeAll
   static void startCluster() throws SQLException {
     // A snapshot leaves a silent shard out after 1.15 s, which the failover must outlast.
-    cluster = TestCluster.builder().withShards(2).withProxies(1).withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 2000).start();
+    cluster =
+        TestCluster.builder()
+            .withShards(2)
+            .withProxies(1)
+            .withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 2000)
+            .start();
     cluster.runCommand("shard", "add-standby", "shard-1");
     try (Connection connection = cluster.openConnection()) {
       executeSql(
@@ -99,7 +104,9 @@ class RestartErrorsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-crash-fails-transactions.md", withExceptions = SQLException.class)
+  @ExpectedToFail(
+      value = "journal/bug-crash-fails-transactions.md",
+      withExceptions = SQLException.class)
   void openTransactionOutlivesTheCrashOfItsShard() throws Exception {
     try (Connection connection = cluster.openConnection()) {
       executeSql(connection, "BEGIN", "UPDATE items SET value = value + 1");

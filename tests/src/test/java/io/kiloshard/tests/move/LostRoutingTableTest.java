@@ -1,14 +1,14 @@
 package io.kiloshard.tests.move;
 
-import io.kiloshard.tests.harness.Sql;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 
 class LostRoutingTableTest {

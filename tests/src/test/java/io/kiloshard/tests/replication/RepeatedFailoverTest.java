@@ -1,19 +1,16 @@
 package io.kiloshard.tests.replication;
 
-import io.kiloshard.tests.harness.TimeBounds;
-import org.junit.jupiter.api.Tag;
-import java.time.Duration;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TimeBounds;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kills primaries during other work. */
 class RepeatedFailoverTest extends FailoverFixture {
@@ -83,7 +80,9 @@ class RepeatedFailoverTest extends FailoverFixture {
     load.verifyProgress("crashed primary and standby");
 
     TimeBounds.checkBound(
-        "recovery with many subtransactions", System.nanoTime() - startNanos, Duration.ofSeconds(5));
+        "recovery with many subtransactions",
+        System.nanoTime() - startNanos,
+        Duration.ofSeconds(5));
   }
 
   @Test
