@@ -12,6 +12,8 @@ names `pg_type` or a relative, returns an `oid`, or declares a user-defined para
 
 A query that combines system relations with user tables or functions must run on the new home shard, so it closes such a connection too. A model tester showed that
 the first rule for this, any `oid` column in the result, missed some and closed connections for `tableoid`.
+Another (`asyncpg_closed_after_home_move`) showed that asyncpg's type lookup closed its connection: the self-reference of a recursive WITH query counted as a user's table.
+So did `pg_sequences`, which now counts only if its `last_value` can be read. An `information_schema` view still counts unless its name is qualified, since the catalog cannot tell it from a sequence.
 
 **Test.** `UserExpressionMoveTest.connectionsUseTheTypeOidsOfOneHomeShard` and `openConnectionKeepsItsTypeOids`;
 `InterruptedMembershipTest.removalOfTheHomeShardClosesOnlyTheConnectionsThatCouldMisreadAnOid`.

@@ -70,13 +70,12 @@ final class KnownOids {
   static DefinitionUse classifyQuery(Analysis analysis, boolean returnsTypeOids) {
     List<Source> relations =
         analysis.root().getSubtreeSources().stream()
-            .filter(source -> source.getItem() instanceof FromItem.TableReference)
-            .filter(source -> source.getSubquery() == null)
+            .filter(source -> source.getTable() != null || source.isHome())
             .toList();
     if (!analysis.hasFeature(Analysis.Feature.WRITES_HOME)
         && !analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
         && !analysis.sql().toLowerCase(Locale.ROOT).contains("last_value")
-        && relations.stream().allMatch(KnownOids::holdsDefinitions)) {
+        && relations.stream().allMatch(source -> holdsDefinitions(source) || readsNamedSequenceColumns(source))) {
       return DefinitionUse.EXCLUSIVE;
     }
     return returnsTypeOids || relations.stream().anyMatch(KnownOids::holdsDefinitions)
@@ -89,6 +88,14 @@ final class KnownOids {
     return name.startsWith("pg_")
         ? !name.equals("pg_sequences") && !name.endsWith("_seq")
         : ((FromItem.TableReference) source.getItem()).names().contains("information_schema");
+  }
+
+  /** Tests for a use of {@code pg_sequences} that reads only the columns which it names. */
+  private static boolean readsNamedSequenceColumns(Source source) {
+    return source.getSystemRelationName().equals("pg_sequences")
+        && !source.isReadAsWhole()
+        && !source.isInAliasedJoin()
+        && source.getColumns().isEmpty();
   }
 
   /** Must precede each attempt of a statement. */

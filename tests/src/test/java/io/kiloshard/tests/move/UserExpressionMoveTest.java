@@ -504,11 +504,21 @@ class UserExpressionMoveTest {
       var columns = (PgResultSet) statement.executeQuery("SELECT mood FROM people");
       assertThat(columns.getColumnOID(1)).asString().isEqualTo(typeOid);
     }
+    // asyncpg looks up types with a recursive query.
+    for (String lookup :
+        List.of(
+            "WITH RECURSIVE t (oid) AS (SELECT '_mood'::regtype::oid UNION SELECT typelem FROM pg_type JOIN t USING (oid)) SELECT min(oid) FILTER (WHERE oid = 'mood'::regtype) FROM t",
+            "SELECT t.oid FROM pg_type t, pg_sequences WHERE typname = 'mood' AND sequencename = 'people_id_seq'")) {
+      assertThat(Sql.queryString(connection, lookup)).isEqualTo(typeOid);
+    }
     // A sequence's value is on the new home shard only.
     Sql.executeSql(connection, "SELECT setval('people_id_seq', 50)");
     for (String source : List.of("people_id_seq", "pg_sequences WHERE schemaname = 'm'")) {
       assertThat(Sql.queryRows(connection, "SELECT * FROM " + source).getFirst()).contains("50");
     }
+    assertThat(
+            Sql.queryLong(connection, "SELECT last_value FROM pg_sequences WHERE schemaname = 'm'"))
+        .isEqualTo(50);
     Sql.executeSql(
         connection,
         "SELECT tableoid FROM people",
