@@ -9,6 +9,14 @@ Found by model testers: `answers/upsert_proposes_other_shard_key`, `concurrency/
 **Fix.** `excluded.<generated column>` is computed from the proposed key. The CHECKs that read the key are evaluated first with the proposed key, and give `23514`.
 A trigger that reads the key would have to run on one shard and the conflict on another, so that gets `0A000`. So does a CHECK that fails only with the other key.
 
+**Regression.** A model tester found that the refusals caught ordinary schemas (`upsert_refused_by_ordinary_schema`).
+
+| Refused | Now |
+|---|---|
+| A trigger with `NEW IS DISTINCT FROM OLD` | OLD is null in an INSERT, so that reads no key |
+| A trigger that reads a generated ID or a random uuid | It runs with the holder's key, which is as arbitrary, if it uses no table and the statement discards what it assigns |
+| A CHECK on a key from a volatile default or a subquery | The check evaluates that expression, which the diverted row no longer does |
+
 **Cost.** One more round trip for such a conflict, if a CHECK reads the key.
 
 **Test.** `divided-inserts.sql`.

@@ -29,7 +29,7 @@ public record WriteRules(
    * A row trigger.
    *
    * @param assignedColumns those that it can set in the row to be stored
-   * @param readsKey whether it can depend on the row's shard key or routing ID
+   * @param readsKey whether it can depend on an inserted row's shard key or routing ID
    * @param isRecomputation whether it has no WHEN condition, and each call overwrites what the
    *     earlier calls for the same group of rows have stored
    * @param deferrableName the name of a deferrable constraint trigger, and otherwise null

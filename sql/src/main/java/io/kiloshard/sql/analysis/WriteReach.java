@@ -95,12 +95,13 @@ public final class WriteReach {
 
   /**
    * Tests whether a BEFORE trigger can read the shard key of a row that is inserted into {@code
-   * table}.
+   * table}, unless {@code isExempt} accepts that trigger.
    */
-  public static boolean readsInsertedKey(Catalog catalog, Table table) {
+  public static boolean readsInsertedKey(
+      Catalog catalog, Table table, Predicate<WriteRules.Trigger> isExempt) {
     var reach = new WriteReach(catalog);
     return reach.listTriggers(new Write(table, Event.INSERT), true).stream()
-            .anyMatch(WriteRules.Trigger::readsKey)
+            .anyMatch(trigger -> trigger.readsKey() && !isExempt.test(trigger))
         || reach.mayReadAnyTable;
   }
 

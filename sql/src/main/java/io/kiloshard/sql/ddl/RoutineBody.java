@@ -1,5 +1,6 @@
 package io.kiloshard.sql.ddl;
 
+import java.util.regex.MatchResult;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.syntax.Lexer;
@@ -32,6 +33,16 @@ public final class RoutineBody {
 
   private static final Pattern OPAQUE_WORDS =
       Pattern.compile("execute|alias|variable_conflict|cursor");
+
+  /** In an INSERT, OLD is null, so this comparison has one result for all values of NEW. */
+  private static final Pattern COMPARISON_WITH_OLD =
+      Pattern.compile(
+          "(?i)\\b(%1$s%3$s%2$s|%2$s%3$s%1$s)(?!\\w|\\s*[.:])"
+              .formatted(
+                  formatRowPattern("new"),
+                  formatRowPattern("old"),
+                  "\\s+is\\s+(not\\s+)?distinct\\s+from\\s+"));
+
   private static final String[] QUERY_WORDS = {"select", "with", "values", "table"};
 
   private final TokenCursor cursor;
@@ -93,19 +104,30 @@ public final class RoutineBody {
   }
 
   /**
-   * Tests whether the body can read {@code column} of NEW or OLD, also as part of the whole row.
+   * Tests whether the body can depend on {@code column} of an inserted row, also through the whole
+   * row.
    */
   public boolean readsField(String column) {
+    List<MatchResult> comparisons = COMPARISON_WITH_OLD.matcher(cursor.getSql()).results().toList();
     return IntStream.range(0, tokens.size())
+        .filter(index -> tokens.get(index).isIdentifier() && tokens.get(index).value().equals("new"))
         .filter(
             index ->
-                tokens.get(index).isIdentifier() && tokens.get(index).value().matches("new|old"))
+                comparisons.stream()
+                    .noneMatch(
+                        match ->
+                            match.start() <= tokens.get(index).start()
+                                && tokens.get(index).end() <= match.end()))
         .anyMatch(
             index ->
                 isTokenAt(index + 1, ".")
                     ? isTokenAt(index + 2, "*")
                         || index + 2 < tokens.size() && tokens.get(index + 2).value().equals(column)
                     : !isTokenAt(index - 1, "return"));
+  }
+
+  private static String formatRowPattern(String name) {
+    return "(row\\s*\\(\\s*%1$s\\.\\*\\s*\\)|%1$s(\\.\\*)?)".formatted(name);
   }
 
   /** Tests whether a trigger can change {@code column} in the row that it returns. */

@@ -44,3 +44,28 @@ CREATE FUNCTION total_postings() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UP
 CREATE TRIGGER total_postings AFTER INSERT ON postings FOR EACH ROW EXECUTE FUNCTION total_postings()
 INSERT INTO ledgers VALUES (1, 0)
 REFUSED INSERT INTO postings SELECT 1, sign(n - 600.5), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0 FROM generate_series(1, 1200) n
+-- Ordinary triggers and CHECKs allow a conflict with a row of another shard key.
+CREATE TABLE profiles (id bigserial PRIMARY KEY, email text UNIQUE, name text, revision int, slug text) WITH (shard_key = 'id')
+CREATE TABLE accounts (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), email text UNIQUE, referrer uuid, slug text, CHECK (referrer <> id)) WITH (shard_key = 'id')
+CREATE TABLE members (id bigserial PRIMARY KEY, tenant int NOT NULL CHECK (tenant >= 0), email text UNIQUE, revision int) WITH (shard_key = 'tenant')
+CREATE FUNCTION set_revision() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF TG_OP = 'INSERT' OR NEW IS DISTINCT FROM OLD OR ROW(OLD.*) IS DISTINCT FROM ROW(NEW.*) THEN NEW.revision = coalesce(OLD.revision, 0) + 1; END IF; RETURN NEW; END $$
+CREATE FUNCTION set_slug() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.slug = 'row-' || NEW.id; RETURN NEW; END $$
+CREATE TRIGGER set_revision BEFORE INSERT OR UPDATE ON profiles FOR EACH ROW EXECUTE FUNCTION set_revision()
+CREATE TRIGGER set_revision BEFORE INSERT OR UPDATE ON members FOR EACH ROW EXECUTE FUNCTION set_revision()
+CREATE TRIGGER set_slug BEFORE INSERT ON profiles FOR EACH ROW EXECUTE FUNCTION set_slug()
+CREATE TRIGGER set_slug BEFORE INSERT ON accounts FOR EACH ROW EXECUTE FUNCTION set_slug()
+INSERT INTO profiles (email) VALUES ('a')
+INSERT INTO accounts (email) VALUES ('a')
+INSERT INTO members (tenant, email) VALUES (1, 'a')
+INSERT INTO profiles (email) VALUES ('a'), ('b') ON CONFLICT DO NOTHING
+INSERT INTO profiles (email, name) VALUES ('a', 'x') ON CONFLICT (email) DO UPDATE SET name = excluded.name, revision = excluded.revision
+REFUSED INSERT INTO profiles (email) VALUES ('a') ON CONFLICT (email) DO UPDATE SET slug = excluded.slug
+REFUSED INSERT INTO profiles (id, email) VALUES (7, 'a') ON CONFLICT DO NOTHING
+SELECT email, name, revision, slug = 'row-' || id FROM profiles ORDER BY 1
+INSERT INTO accounts (email) VALUES ('a'), ('b') ON CONFLICT DO NOTHING
+INSERT INTO accounts (email, referrer) VALUES ('a', '00000000-0000-0000-0000-000000000001') ON CONFLICT (email) DO UPDATE SET referrer = excluded.referrer
+SELECT email, referrer, slug = 'row-' || id FROM accounts ORDER BY 1
+INSERT INTO members (tenant, email) VALUES ((SELECT 2), 'a') ON CONFLICT DO NOTHING
+INSERT INTO members (tenant, email) VALUES ((SELECT max(tenant) + 1 FROM members), 'a') ON CONFLICT (email) DO UPDATE SET email = 'b'
+INSERT INTO members (tenant, email) VALUES ((SELECT -tenant FROM members WHERE email = 'b'), 'b') ON CONFLICT DO NOTHING
+SELECT tenant, email, revision FROM members
