@@ -65,6 +65,10 @@ WITH RECURSIVE user_check AS MATERIALIZED (
   SELECT contypid FROM time_check WHERE contypid <> 0
    UNION
   SELECT u.oid FROM time_checked_type t JOIN type_use u ON used_oid = t.oid
+), domain_base(oid, base_oid, depth) AS (
+  SELECT oid, typbasetype, 1 FROM pg_catalog.pg_type WHERE typtype = 'd'
+   UNION ALL
+  SELECT d.oid, t.typbasetype, depth + 1 FROM domain_base d JOIN pg_catalog.pg_type t ON t.oid = base_oid AND typtype = 'd'
 ), index_key AS (
   SELECT i.indexrelid, k.position, a.attname, i.indoption[k.position - 1] AS option,
          -- True for the leading columns that are ordered as ORDER BY orders them.
@@ -79,7 +83,9 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                     'deterministic', coalesce(l.collisdeterministic, true),
                     'enum_labels', ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid))
              FROM pg_catalog.pg_attribute ia
-             JOIN pg_catalog.pg_type t ON t.oid = coalesce(a.atttypid, ia.atttypid)
+             JOIN pg_catalog.pg_type t ON t.oid = coalesce(
+                    (SELECT base_oid FROM domain_base WHERE oid = coalesce(a.atttypid, ia.atttypid) ORDER BY depth DESC LIMIT 1),
+                    a.atttypid, ia.atttypid)
              JOIN pg_catalog.pg_type ot ON ot.oid = o.opcintype
              JOIN pg_catalog.pg_namespace n ON n.oid = ot.typnamespace
              LEFT JOIN pg_catalog.pg_collation l ON l.oid = ia.attcollation
@@ -194,7 +200,9 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                     'expressions', kiloshard.format_expression(indexprs, c.oid),
                     'predicate', kiloshard.format_expression(indpred, c.oid),
                     'parts', parts)
-             FROM user_index WHERE indrelid = c.oid AND indisunique ORDER BY relname) AS unique_keys,
+             -- REINDEX CONCURRENTLY creates and drops invalid copies without the catalog lock.
+             FROM user_index WHERE indrelid = c.oid AND indisunique AND (indisvalid OR c.relkind = 'p')
+            ORDER BY relname) AS unique_keys,
          ARRAY(
            SELECT json_build_object(
                     'name', f.conname,

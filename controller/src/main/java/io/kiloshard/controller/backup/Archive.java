@@ -1,5 +1,8 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.core.config.ConfigException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.core.config.ClusterConfig;
@@ -76,14 +79,32 @@ public final class Archive {
     openForCluster(directory, config);
   }
 
-  /** Returns the cluster's configuration. Its secret only identifies the cluster. */
+  /**
+   * Returns the cluster's configuration, without the PostgreSQL parameters that only an earlier
+   * release accepted. Its secret only identifies the cluster.
+   */
   public ClusterConfig readConfig() throws IOException {
     Path file = directory.resolve(CONFIG_FILE_NAME);
     try {
-      return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterConfig.class);
+      ObjectNode tree = Json.MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class);
+      JsonNode parameters = tree.path("postgresql");
+      tree.putObject("postgresql");
+      ClusterConfig config = Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+      for (Map.Entry<String, JsonNode> parameter : parameters.properties()) {
+        config = addParameterIfValid(config, parameter.getKey(), parameter.getValue().asText());
+      }
+      return config;
     } catch (JsonProcessingException e) {
       // The parser's message can quote a password.
       throw new IOException(file + " is damaged");
+    }
+  }
+
+  private static ClusterConfig addParameterIfValid(ClusterConfig config, String name, String value) {
+    try {
+      return config.withOverrides(Map.of(), Map.of(name, value));
+    } catch (ConfigException e) {
+      return config;
     }
   }
 

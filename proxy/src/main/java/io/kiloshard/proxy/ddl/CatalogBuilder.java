@@ -292,7 +292,7 @@ final class CatalogBuilder {
                     shardKey != null
                         && key.listExactColumns().stream()
                             .noneMatch(name -> name.equals(shardKey) || name.equals(routingId)))
-            .map(key -> UniqueKeyRules.defineKey(relation, after, key, chooseClaims(key, previous)))
+            .map(key -> UniqueKeyRules.defineKey(relation, after, key, chooseClaims(relation, key, previous)))
             .toList();
     var table =
         new Table(
@@ -388,12 +388,15 @@ final class CatalogBuilder {
         .orElse(null);
   }
 
-  /** Keeps the claim table of an index that was already global, and names a new one otherwise. */
-  private TableName chooseClaims(Relation.UniqueKey key, @Nullable Previous previous) {
+  /**
+   * Keeps the claim table of an index that was already global, and names a new one otherwise.
+   * REINDEX CONCURRENTLY can replace an index by one of the same name at any time.
+   */
+  private TableName chooseClaims(Relation relation, Relation.UniqueKey key, @Nullable Previous previous) {
     if (previous != null) {
       for (Relation.UniqueKey old : previous.relation().uniqueKeys()) {
         for (GlobalUniqueKey oldGlobal : previous.table().globalUniqueKeys()) {
-          if (old.oid() == key.oid() && oldGlobal.name().equals(old.name())) {
+          if ((old.oid() == key.oid() || isReplacement(old, key, relation)) && oldGlobal.name().equals(old.name())) {
             if (!UniqueKeyRules.keepsClaims(old, key)) {
               outdatedClaims.add(oldGlobal.claims());
             }
@@ -408,6 +411,11 @@ final class CatalogBuilder {
             "claims_" + catalog.version() + "_" + outdatedClaims.size());
     outdatedClaims.add(claims);
     return claims;
+  }
+
+  private static boolean isReplacement(Relation.UniqueKey old, Relation.UniqueKey key, Relation relation) {
+    return old.name().equals(key.name())
+        && relation.uniqueKeys().stream().noneMatch(other -> other.oid() == old.oid());
   }
 
   private void addRowChecks(Table table, Relation relation, Previous previous) {

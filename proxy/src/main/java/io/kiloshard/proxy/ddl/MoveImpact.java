@@ -41,7 +41,7 @@ record MoveImpact(
       Table next = after.findTable(old.name()).orElse(null);
       if (isReset(old, outdatedClaims)) {
         resetTables.add(old.name());
-      } else if (next == null || !preservesRows(old, next)) {
+      } else if (next == null || outdatedClaims.contains(old.name()) || !preservesRows(old, next)) {
         return history;
       } else {
         listNewColumns(old, next)

@@ -40,10 +40,14 @@ final class UniqueKeyRules {
               part.typeName(),
               part.operandType()));
     }
-    List<String> columns =
+    List<String> texts =
         Stream.concat(
                 parts.stream().map(GlobalUniqueKey.Part::expression),
                 Stream.ofNullable(key.predicate()))
+            .toList();
+    boolean readsWholeRow = texts.stream().anyMatch(sql -> !KeySql.listRowTokens(sql).isEmpty());
+    List<String> columns =
+        texts.stream()
             .flatMap(sql -> KeySql.listNameTokens(sql).stream())
             .map(Token::value)
             .filter(name -> relation.findAttribute(name).isPresent())
@@ -57,7 +61,7 @@ final class UniqueKeyRules {
             key.predicate(),
             columns,
             key.nullsDistinct(),
-            columns.stream()
+            readsWholeRow || columns.stream()
                 .anyMatch(
                     name ->
                         relation.isComputed(name)

@@ -34,6 +34,9 @@ public record KeySql(Table table, GlobalUniqueKey key) {
   private static final Set<String> TEXT_EQUALITY_TYPES =
       Set.of("int2", "int4", "int8", "bool", "uuid", "text", "bpchar", "inet", "macaddr", "time");
 
+  private static final Set<String> TYPE_WORDS =
+      Set.of("with", "without", "time", "zone", "varying", "precision", "year", "month", "day", "hour", "minute", "second", "to");
+
   /** Tests whether a key can contain a value whose operator class compares {@code typeName}. */
   public static boolean supportsType(String typeName) {
     return formatCanonicalText(typeName, "") != null;
@@ -47,11 +50,40 @@ public record KeySql(Table table, GlobalUniqueKey key) {
       Token token = cursor.next();
       if (token.is("::") || token.is("collate")) {
         cursor.expectQualifiedName();
-      } else if (token.isIdentifier() && !cursor.isAtAny("(", ".")) {
+        skipTypeWords(cursor);
+      } else if (token.is("extract") && isKeyword(token, sql) && cursor.acceptTokens("(")) {
+        cursor.next();
+      } else if (token.isIdentifier() && !isKeyword(token, sql) && !cursor.isAtAny("(", ".")) {
         names.add(token);
       }
     }
     return names;
+  }
+
+  /** Returns the table's name in each reference to the whole row, which is printed as t.*. */
+  public static List<Token> listRowTokens(String sql) {
+    var names = new ArrayList<Token>();
+    var cursor = new TokenCursor(sql);
+    while (!cursor.isAtEnd()) {
+      Token token = cursor.next();
+      if (token.isIdentifier() && cursor.isAt(".", "*")) {
+        names.add(token);
+      }
+    }
+    return names;
+  }
+
+  /** PostgreSQL prints keywords in upper case, and quotes a name that starts so. */
+  private static boolean isKeyword(Token token, String sql) {
+    char first = sql.charAt(token.start());
+    return first >= 'A' && first <= 'Z';
+  }
+
+  /** Skips the rest of a type such as {@code timestamp(3) with time zone}. */
+  private static void skipTypeWords(TokenCursor cursor) {
+    while (cursor.isAt("(") || TYPE_WORDS.stream().anyMatch(cursor::isAt)) {
+      cursor.skipBalanced();
+    }
   }
 
   /** Returns what {@link #formatKeyColumns} gives for a key with these canonical texts. */
@@ -100,8 +132,11 @@ public record KeySql(Table table, GlobalUniqueKey key) {
     var conditions = new StringJoiner(" AND ");
     for (int index = 0; index < key.parts().size(); index++) {
       GlobalUniqueKey.Part part = key.parts().get(index);
-      String stored = qualifyColumns(part.expression(), qualifier);
-      String value = "(%s ->> %d)::%s".formatted(jsonValues, index, part.typeName());
+      // The index compares as its operator class does, whatever the column's type.
+      String typeName =
+          part.operandType().name().equals("anyenum") ? part.typeName() : part.operandType().toSql();
+      String stored = qualifyColumns(part.expression(), qualifier) + "::" + typeName;
+      String value = "(%s ->> %d)::%s".formatted(jsonValues, index, typeName);
       String equality =
           "%s OPERATOR(%s.=) %s"
               .formatted(stored, SqlText.quoteIdentifier(part.operandType().schema()), value);
@@ -165,6 +200,7 @@ public record KeySql(Table table, GlobalUniqueKey key) {
         splicer.insertText(name.start(), qualifier + '.');
       }
     }
+    listRowTokens(sql).forEach(name -> splicer.replaceSpan(new Span(name.start(), name.end()), qualifier));
     return '(' + splicer.renderSpan(new Span(0, sql.length())) + ')';
   }
 

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.backup;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.core.json.Json;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,6 +152,20 @@ class RestoreTest {
             "--data-dir=" + directory.resolve("restored"));
 
     assertThat(restore.exitCode()).as(restore.toString()).isZero();
+  }
+
+  @Test
+  void restoreOmitsAParameterThatOnlyAnEarlierReleaseAccepted() throws Exception {
+    Path file = copyArchive("archive").resolve("cluster.json");
+    ObjectNode tree = Json.decode(Files.readAllBytes(file), ObjectNode.class);
+    tree.putObject("postgresql").put("full_page_writes", "off").put("work_mem", "8MB");
+    DurableFiles.writeAtomically(file, Json.encode(tree));
+
+    CommandResult restore = tryRestore(directory.resolve("archive"), "restored");
+
+    assertThat(restore.exitCode()).as(restore.toString()).isZero();
+    assertThat(ConfigFile.readConfig(directory.resolve("restored/cluster.yaml")).postgresql())
+        .containsOnlyKeys("work_mem");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.ddl;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -140,6 +141,89 @@ class GlobalUniqueKeyTest {
           "INSERT INTO late VALUES (2, 7)",
           "COMMIT");
       assertThat(Sql.queryLong(rival, "SELECT count(DISTINCT code) FROM late")).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "key_after_snapshot, SELECT, CREATE UNIQUE INDEX ON %s (code)",
+    "refill_after_snapshot, CREATE UNIQUE INDEX %1$s_code ON %1$s (code), REINDEX INDEX %s_code"
+  })
+  void snapshotFromBeforeTheClaimsFindsItsRows(String table, String setup, String refill)
+      throws SQLException {
+    try (Connection owner = cluster.openConnection(0);
+        Connection reader = cluster.openConnection(0)) {
+      Sql.executeSql(
+          owner,
+          "CREATE TABLE %s (id int PRIMARY KEY, code int, note text) WITH (shard_key = 'id')".formatted(table),
+          "INSERT INTO %s SELECT n, n FROM generate_series(1, 9) n".formatted(table),
+          setup.formatted(table));
+      Sql.executeSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+      Sql.executeSql(owner, refill.formatted(table));
+
+      assertThat(Sql.queryRows(reader, "SELECT id FROM " + table + " WHERE code = 1")).hasSize(1);
+      assertThat(Sql.queryRows(reader, "SELECT id FROM " + table + " WHERE code IN (2, 3)")).hasSize(2);
+      assertThat(Sql.executeUpdate(reader, "UPDATE " + table + " SET note = '' WHERE code = 4")).isOne();
+      assertThat(Sql.executeUpdate(reader, "DELETE FROM " + table + " WHERE code IN (5, 6)")).isEqualTo(2);
+      Sql.executeSql(reader, "COMMIT");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          renamed_label | (state)                                            | state = 'open'        | state = 'active'
+          whole_row     | (get_year(items))                                  | year = 77             | year = 77
+          padded_text   | (zone bpchar_ops)                                  | zone = 'x'            | zone = rpad('x', id)
+          keywords      | (year, extract(year FROM time AT TIME ZONE 'UTC')) | year = 77             | year = 77
+          type_words    | (zone, (time > '2000-01-01 00:00Z'))               | zone = 'x'            | zone = 'x'
+          """)
+  void unusualKeyRejectsDuplicates(String schema, String key, String first, String duplicate)
+      throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE SCHEMA %1$s; SET search_path = %1$s".formatted(schema),
+          "CREATE TYPE label AS ENUM ('open'); CREATE DOMAIN state AS label",
+          "CREATE TABLE items (id int PRIMARY KEY, year int, zone text, time timestamptz DEFAULT '2020-06-01', state state) WITH (shard_key = 'id')",
+          "CREATE FUNCTION get_year(items) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1.year'",
+          "CREATE UNIQUE INDEX ON items " + key,
+          "INSERT INTO items SELECT n, n FROM generate_series(1, 7) n",
+          "INSERT INTO items VALUES (8, 8) ON CONFLICT DO NOTHING",
+          "UPDATE items SET " + first + " WHERE id = 1",
+          "ALTER TYPE label RENAME VALUE 'open' TO 'active'");
+
+      for (int id = 2; id <= 8; id++) {
+        Sql.assertSqlState("23505", connection, "UPDATE items SET " + duplicate + " WHERE id = " + id);
+      }
+    }
+  }
+
+  @Test
+  void concurrentReindexBesideSchemaChangesKeepsTheClaimTable() throws Exception {
+    try (Connection connection = cluster.openConnection();
+        Connection shard = cluster.openShardConnection("shard-0")) {
+      Sql.executeSql(connection, formatCreateTable("rebuilt"));
+      // This is what a REINDEX statement does on the shard whose schema the changes read.
+      var changes =
+          CompletableFuture.supplyAsync(
+              () ->
+                  IntStream.range(0, 5)
+                      .mapToObj(
+                          index ->
+                              Sql.tryExecuteSql(connection, formatCreateTable("beside_" + index))
+                                  + Sql.tryExecuteSql(connection, "INSERT INTO rebuilt VALUES (%1$d, %1$d)".formatted(index)))
+                      .toList(),
+              Thread::startVirtualThread);
+      while (!changes.isDone()) {
+        Sql.executeSql(shard, "REINDEX TABLE CONCURRENTLY rebuilt");
+      }
+
+      assertThat(changes.get()).containsOnly("successsuccess");
+      Sql.assertSqlState("23505", connection, "INSERT INTO rebuilt VALUES (9, 0)");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.core.catalog.SqlText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -72,6 +73,8 @@ public final class ClaimStore {
   private final ShardStatement deleteClaims;
   private final ShardStatement readClaim;
   private final ShardStatement readClaims;
+  private final ShardStatement readSnapshotClaim;
+  private final ShardStatement readSnapshotClaims;
   private final ShardStatement lockRows;
   private final ShardStatement lockRowsForUpdate;
   private final ShardStatement findRows;
@@ -111,15 +114,24 @@ public final class ClaimStore {
               SELECT (SELECT digest FROM %1$s c WHERE (c.digest, c.shard_key) = (k.digest, k.shard_key)
                          FOR UPDATE SKIP LOCKED) FROM %2$s))"""
                 .formatted(name, INPUT));
-    readClaim =
-        createStatement(
-            Access.READ, claims, "SELECT shard_key, xmin FROM " + name + " WHERE digest = $1");
-    readClaims =
+    String claimQuery = "SELECT shard_key, xmin FROM " + name + " WHERE digest = $1";
+    String digests = "pg_catalog.json_array_elements_text($1)::pg_catalog.uuid";
+    String claimsQuery =
+        "SELECT digest, shard_key, xmin FROM %s WHERE digest = ANY (ARRAY(SELECT %s))".formatted(name, digests);
+    readClaim = createStatement(Access.READ, claims, claimQuery);
+    readClaims = createStatement(Access.READ, claims, claimsQuery);
+    // A refill gives the table a new file, and an earlier snapshot sees none of its claims.
+    String precedesRefill =
+        ("NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = %s::pg_catalog.regclass::pg_catalog.oid"
+                + " AND relfilenode = pg_catalog.pg_relation_filenode(oid::pg_catalog.regclass))")
+            .formatted(SqlText.quoteLiteral(name));
+    readSnapshotClaim =
+        createStatement(Access.READ, claims, claimQuery + " UNION ALL SELECT NULL, NULL WHERE " + precedesRefill);
+    readSnapshotClaims =
         createStatement(
             Access.READ,
             claims,
-            "SELECT digest, shard_key, xmin FROM %s WHERE digest = ANY (ARRAY(SELECT pg_catalog.json_array_elements_text($1)::pg_catalog.uuid))"
-                .formatted(name));
+            "%s UNION ALL SELECT %s, NULL, NULL WHERE %s".formatted(claimsQuery, digests, precedesRefill));
     String search =
         "SELECT digest FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s"
             .formatted(
@@ -381,11 +393,19 @@ public final class ClaimStore {
   }
 
   /**
+   * Tests a result of {@link #readClaim} for the NULL version which says that the transaction's
+   * snapshot is older than the claims.
+   */
+  static boolean precedesRefill(List<@Nullable String> claim) {
+    return IntStream.range(0, claim.size() / 2).anyMatch(index -> claim.get(2 * index + 1) == null);
+  }
+
+  /**
    * Returns the shard key and the row version of each visible version of the claim. A transaction
    * with one snapshot sees two if it has claimed a key that another has released since.
    */
   CompletableFuture<List<@Nullable String>> readClaim(ShardGateway gateway, UUID digest) {
-    return executeOnClaim(gateway, readClaim, digest)
+    return executeOnClaim(gateway, gateway.hasSingleSnapshot() ? readSnapshotClaim : readClaim, digest)
         .thenApply(
             result ->
                 result.rows().decodeRows().stream()
@@ -400,7 +420,7 @@ public final class ClaimStore {
     if (digests.isEmpty()) {
       return completedFuture(Map.of());
     }
-    return scatterRecords(gateway, readClaims, List.copyOf(digests), Buckets::hashUuid)
+    return scatterRecords(gateway, gateway.hasSingleSnapshot() ? readSnapshotClaims : readClaims, List.copyOf(digests), Buckets::hashUuid)
         .thenCompose(ClaimStore::collectRows)
         .thenApply(
             rows ->

@@ -46,6 +46,9 @@ record KeyListLookupOperator(
         .readClaims(gateway, digests)
         .thenCompose(
             claims -> {
+              if (claims.values().stream().anyMatch(ClaimStore::precedesRefill)) {
+                return plain.execute(context, parameters);
+              }
               if (!node.writesOrLocks()) {
                 return executeRouted(context, parameters, digests, claims)
                     .exceptionallyCompose(
