@@ -40,9 +40,6 @@ final class Export {
 
   private record Wait(String reason, long startNanos) {}
 
-  private static final String LIST_SEQUENCES_SQL =
-      "SELECT format('%I.%I', schemaname, sequencename) FROM pg_sequences WHERE schemaname <> 'kiloshard'";
-
   private final ShardRuntime runtime;
   private final OwnershipStore store;
   private final MovePeers peers;
@@ -171,7 +168,9 @@ final class Export {
       TargetWarmer.analyzeTables(writer, copiedRowCounts);
       peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));
       phase = Phase.STREAMING;
-      Cutover.run(new CutoverSteps(changes, decoder, writer));
+      try (var sequences = new SequenceCopier(runtime, writer)) {
+        Cutover.run(new CutoverSteps(changes, decoder, writer, sequences));
+      }
     }
   }
 
@@ -200,17 +199,11 @@ final class Export {
     return new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema changed during the move");
   }
 
-  private static List<String> listSequenceStatements(Connection source) throws SQLException {
-    List<String> names = Queries.queryColumn(source, String.class, LIST_SEQUENCES_SQL);
-    return SequencePositions.listSetvalCalls(source, names).stream()
-        .map(call -> "SELECT " + call)
-        .toList();
-  }
-
   private final class CutoverSteps implements Cutover.Steps {
     private final ChangeStream changes;
     private final ChangeDecoder decoder;
     private final ImportWriter writer;
+    private final SequenceCopier sequences;
     private final ShardPublisher publisher = runtime.getService(ShardPublisher.class);
     private BucketGate.@Nullable Hold hold;
     private @Nullable Future<?> holdTimeout;
@@ -218,7 +211,8 @@ final class Export {
     private long lagMillis;
     private @Nullable CompletableFuture<Void> leaseReplacement;
 
-    CutoverSteps(ChangeStream changes, ChangeDecoder decoder, ImportWriter writer) {
+    CutoverSteps(ChangeStream changes, ChangeDecoder decoder, ImportWriter writer, SequenceCopier sequences) {
+      this.sequences = sequences;
       this.decoder = decoder;
       this.changes = changes;
       this.writer = writer;
@@ -226,10 +220,17 @@ final class Export {
 
     @Override
     public long catchUp() throws SQLException, InterruptedException, ExecutionException {
+      if (phase != Phase.CUTOVER && movesSequences()) {
+        sequences.tryCopyPositions();
+      }
       long startNanos = System.nanoTime();
       changes.catchUp();
       lagMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       return lagMillis;
+    }
+
+    private boolean movesSequences() {
+      return attempt.buckets().contains(Buckets.HOME_BUCKET);
     }
 
     @Override
@@ -269,12 +270,8 @@ final class Export {
         changes.catchUp();
       }
       leaseReplacement = runtime.callOnLoop(() -> publisher.beginExport(attempt));
-      List<String> statements =
-          attempt.buckets().contains(Buckets.HOME_BUCKET)
-              ? runtime.withConnection(Export::listSequenceStatements)
-              : List.of();
-      if (!statements.isEmpty()) {
-        writer.runQueries(statements);
+      if (movesSequences()) {
+        sequences.copyPositions();
       }
       peers.checkImport(attempt, writer.getBatchCount());
     }

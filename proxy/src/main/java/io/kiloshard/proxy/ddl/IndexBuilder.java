@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;

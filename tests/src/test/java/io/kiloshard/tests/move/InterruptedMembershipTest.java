@@ -1,5 +1,6 @@
 package io.kiloshard.tests.move;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -292,6 +293,38 @@ class InterruptedMembershipTest {
           .containsExactly(List.of("6000", "1"));
     } finally {
       cluster.runCommand("moves", "throttle", "0");
+      cluster.runCommand("shard", "remove", "shard-1");
+    }
+  }
+
+  @Test
+  void homeBucketMovesWithThousandsOfSequences() throws Exception {
+    Sql.executeSql(connection, "CREATE SCHEMA counters");
+    // Through a proxy, each of these would be a schema change of its own.
+    String createSequences =
+        "DO 'BEGIN FOR n IN %d..%d LOOP EXECUTE ''CREATE SEQUENCE counters.s'' || n; END LOOP; END'";
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    try (Connection source = cluster.openShardConnection("shard-0");
+        Connection target = cluster.openShardConnection("shard-1")) {
+      for (Connection shard : List.of(source, target)) {
+        Sql.executeSql(shard, "SET ROLE kiloshard");
+        for (int start = 0; start < 3000; start += 500) {
+          Sql.executeSql(shard, createSequences.formatted(start, start + 499));
+        }
+      }
+      Sql.executeSql(connection, "SELECT setval('counters.s0', 7, false), setval('counters.s2999', 9)");
+      var move = startCommand("bucket", "move", "0", "--to", "shard-1");
+      long lastValue = 0;
+      for (long deadline = System.nanoTime() + Duration.ofSeconds(90).toNanos();
+          !move.isDone() && System.nanoTime() < deadline; Thread.sleep(20)) {
+        assertThat(Sql.queryLong(connection, "SELECT nextval('counters.s1')")).isEqualTo(++lastValue);
+      }
+
+      assertThat(move).isDone();
+      assertThat(Sql.queryRows(connection, "SELECT nextval('counters.s0'), nextval('counters.s1'), nextval('counters.s2999')"))
+          .containsExactly(List.of("7", Long.toString(lastValue + 1), "10"));
+    } finally {
+      Sql.executeSql(connection, "DROP SCHEMA counters CASCADE");
       cluster.runCommand("shard", "remove", "shard-1");
     }
   }

@@ -1,5 +1,9 @@
 package io.kiloshard.tests.move;
 
+import io.kiloshard.core.routing.Buckets;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -558,6 +562,42 @@ class SchemaChangeDuringMoveTest {
 
   private long countRows(String fromClause) throws SQLException {
     return Sql.queryLong(connection, "SELECT count(*) FROM " + fromClause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolvesNoConflictOfAnUnknownKeyAgainstACopy(boolean isReleased) throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, visits int DEFAULT 0) WITH (shard_key = 'id')",
+        "CREATE FUNCTION lower_email() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.email = lower(NEW.email); RETURN NEW; END'",
+        "CREATE TRIGGER lower_email BEFORE INSERT ON users FOR EACH ROW EXECUTE FUNCTION lower_email()",
+        "INSERT INTO users SELECT min(n), 'kept' FROM " + MOVING_KEYS,
+        "INSERT INTO users SELECT max(n), 'deleted' FROM " + MOVING_KEYS);
+    Set<Integer> buckets =
+        cluster.getStatus().get("shards").get(isReleased ? sourceIndex : 1 - sourceIndex).get("buckets")
+            .valueStream().map(bucket -> bucket.asInt()).filter(bucket -> bucket != Buckets.HOME_BUCKET).collect(Collectors.toSet());
+    int idBesideCopy =
+        IntStream.iterate(1, id -> id + 1).filter(id -> buckets.contains(Buckets.hashInteger(id))).findFirst().orElseThrow();
+    if (isReleased) {
+      moveUntilCleanup();
+    } else {
+      moveUntilImportOf("z.last");
+    }
+    Sql.executeSql(connection, "DELETE FROM users WHERE email = 'deleted'");
+    String insert = "INSERT INTO users VALUES (" + idBesideCopy + ", '%s') ON CONFLICT (email) DO %s";
+    String update = "UPDATE SET visits = users.visits + 1";
+
+    Sql.assertSqlState("40001", connection, insert.formatted("KEPT", update));
+    Sql.assertSqlState("40001", connection, insert.formatted("DELETED", "NOTHING"));
+    // An inserted row and a conflict within the proposed bucket involve no copy.
+    assertThat(Sql.executeUpdate(connection, insert.formatted("NEW", update))).isOne();
+    assertThat(Sql.executeUpdate(connection, insert.formatted("NEW", update))).isOne();
+    finishMove();
+
+    assertThat(Sql.executeUpdate(connection, insert.formatted("NEW", "NOTHING"))).isZero();
+    assertThat(Sql.queryRows(connection, "SELECT email, visits FROM users ORDER BY email"))
+        .containsExactly(List.of("kept", "0"), List.of("new", "1"));
   }
 
   private void moveUntilImportOf(String table) throws SQLException {

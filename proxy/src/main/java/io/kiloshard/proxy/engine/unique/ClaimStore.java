@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.catalog.SqlText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -500,8 +502,19 @@ public final class ClaimStore {
   }
 
   int getRowBucket(Claim claim) {
-    return router.findBucket(
-        TypeOids.UNKNOWN, false, requireNonNull(claim.shardKey()).getBytes(UTF_8));
+    return findRowBucket(requireNonNull(claim.shardKey()));
+  }
+
+  int findRowBucket(String shardKey) {
+    return router.findBucket(TypeOids.UNKNOWN, false, shardKey.getBytes(UTF_8));
+  }
+
+  SqlException createOutdatedCopyError() {
+    return new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not check unique constraint \"%s\" during a bucket move"
+                .formatted(sql.key().name()))
+        .withHint("The conflicting row may be an outdated copy. Retry the transaction.");
   }
 
   static ShardStatement createStatement(

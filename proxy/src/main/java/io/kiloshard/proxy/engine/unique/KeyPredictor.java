@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.proxy.engine.PreparedQuery;
@@ -29,16 +30,25 @@ record KeyPredictor(PreparedQuery query, RenumberedSql sql, List<BitSet> unknown
   /** Returns for each key the claims by row index. A row without a known key has no entry. */
   CompletableFuture<List<Map<Integer, Claim>>> predictClaims(
       QueryContext context, Parameters parameters) {
+    return queryRows(context, parameters)
+        .thenApply(
+            rows ->
+                IntStream.range(0, unknownRows.size())
+                    .mapToObj(keyIndex -> decodeClaims(rows, keyIndex))
+                    .toList());
+  }
+
+  /** Returns each row's shard key, or null if that is unknown. */
+  CompletableFuture<List<@Nullable String>> predictShardKeys(QueryContext context, Parameters parameters) {
+    return queryRows(context, parameters)
+        .thenApply(rows -> rows.stream().map(row -> Claim.decodeText(row[0])).toList());
+  }
+
+  private CompletableFuture<List<byte[][]>> queryRows(QueryContext context, Parameters parameters) {
     return query
         .execute(context, sql.selectParameters(parameters).withResultFormats())
         .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE))
-        .thenApply(
-            result -> {
-              List<byte[][]> rows = result.rows().decodeRows();
-              return IntStream.range(0, unknownRows.size())
-                  .mapToObj(keyIndex -> decodeClaims(rows, keyIndex))
-                  .toList();
-            });
+        .thenApply(result -> result.rows().decodeRows());
   }
 
   private Map<Integer, Claim> decodeClaims(List<byte[][]> rows, int keyIndex) {

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.core.routing.BucketSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -113,8 +114,12 @@ record UniqueInsert(
       List<Map<Integer, Claim>> claimsByKey,
       boolean canSpeculate) {
     arbiters.forEach(write::trackArbiter);
-    return new Execution(this, context, write, whole, parameters, claimsByKey)
-        .insertSegments(canSpeculate);
+    var execution = new Execution(this, context, write, whole, parameters, claimsByKey);
+    return arbiters.stream()
+        .filter(arbiter -> !predictor.unknownRows().get(stores.indexOf(arbiter)).isEmpty())
+        .findFirst()
+        .map(arbiter -> execution.insertWithUnknownKeys(arbiter, canSpeculate))
+        .orElseGet(() -> execution.insertSegments(canSpeculate));
   }
 
   /** The rows from {@code start} to before {@code end}. */
@@ -152,6 +157,25 @@ record UniqueInsert(
       this.parameters = parameters;
       this.claimsByKey = claimsByKey;
       existingKeys = new ExistingKeys(context.getGateway());
+    }
+
+    CompletableFuture<String> insertWithUnknownKeys(ClaimStore arbiter, boolean canSpeculate) {
+      return plan.predictor
+          .predictShardKeys(context, parameters)
+          .thenCompose(
+              shardKeys -> {
+                // A row with a known key can be diverted to the shard of any holder.
+                boolean mayDivert = plan.arbiters.stream().anyMatch(store -> !claimsByKey.get(plan.stores.indexOf(store)).isEmpty());
+                return UnknownKeyGuard.createGuard(context.getGateway(), arbiter, mayDivert ? BucketSet.ALL : UnknownKeyGuard.findBuckets(arbiter, shardKeys));
+              })
+          .thenCompose(
+              guard ->
+                  insertSegments(canSpeculate)
+                      .thenCompose(
+                          commandTag ->
+                              guard
+                                  .checkOutcome(affectedCount < plan.text.getRowCount(), write.getUpdatedShardKeys())
+                                  .thenApply(_ -> commandTag)));
     }
 
     CompletableFuture<String> insertSegments(boolean canSpeculate) {
@@ -357,7 +381,7 @@ record UniqueInsert(
           claim -> write.findWrittenKey(arbiter, claim.digest()).orElse(false);
       List<Claim> skipped = listFreeClaims(arbiter, segment).filter(wasInserted.negate()).toList();
       if (!skipped.isEmpty() && !plan.maySkipRows) {
-        throw createOutdatedCopyError(arbiter);
+        throw arbiter.createOutdatedCopyError();
       }
       return requireNoCopies(arbiter, skipped);
     }
@@ -368,7 +392,7 @@ record UniqueInsert(
           .thenAccept(
               hasCopy -> {
                 if (hasCopy) {
-                  throw createOutdatedCopyError(arbiter);
+                  throw arbiter.createOutdatedCopyError();
                 }
               });
     }
@@ -386,14 +410,6 @@ record UniqueInsert(
           .filter(all::containsKey)
           .forEach(rowIndex -> claims.put(rowIndex, all.get(rowIndex)));
       return claims;
-    }
-
-    private static SqlException createOutdatedCopyError(ClaimStore arbiter) {
-      return new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "could not check unique constraint \"%s\" during a bucket move"
-                  .formatted(arbiter.getSql().key().name()))
-          .withHint("The conflicting row is an outdated copy. Retry the transaction.");
     }
   }
 }
