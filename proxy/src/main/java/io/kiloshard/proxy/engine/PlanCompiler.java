@@ -81,7 +81,8 @@ final class PlanCompiler {
               (RouteOperator) compileNode(node.route()),
               new DeferredOperator(engine, node.distributed()),
               node.hasRowSideEffects(),
-              node.readsLatestRows());
+              node.readsLatestRows(),
+              node.readsSettings());
       case RowSourceNode node -> new ScatterOperator(node, LimitClause.ALL);
       case LimitNode node -> new ScatterOperator(node.input(), node.range());
       case LockRowsNode node ->
@@ -114,7 +115,9 @@ final class PlanCompiler {
       case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
       case RetryInPlaceNode node ->
           new RetryInPlaceOperator(
-              compileNode(node.input()), new DeferredOperator(engine, node.inPlace()));
+              compileNode(node.input()),
+              new DeferredOperator(engine, node.inPlace()),
+              node.hasSubqueries());
       case MergeNode node -> new MergeOperator(compileNodes(node.actions()));
       case DeferWritesNode node ->
           new DeferWritesOperator(compileNode(node.input()), compileNodes(node.writes()), maxBytes);
