@@ -3,7 +3,6 @@ package io.kiloshard.agent.move;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.ownership.Ownership;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
@@ -211,7 +210,11 @@ final class Export {
     private long lagMillis;
     private @Nullable CompletableFuture<Void> leaseReplacement;
 
-    CutoverSteps(ChangeStream changes, ChangeDecoder decoder, ImportWriter writer, SequenceCopier sequences) {
+    CutoverSteps(
+        ChangeStream changes,
+        ChangeDecoder decoder,
+        ImportWriter writer,
+        SequenceCopier sequences) {
       this.sequences = sequences;
       this.decoder = decoder;
       this.changes = changes;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import java.util.stream.IntStream;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import java.sql.Connection;
@@ -8,6 +7,7 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -37,7 +37,9 @@ final class SequenceCopier implements AutoCloseable {
     this.writer = writer;
   }
 
-  /** As {@link #copyPositions}, while DDL can still drop a sequence, or be prepared on the target. */
+  /**
+   * As {@link #copyPositions}, while DDL can still drop a sequence, or be prepared on the target.
+   */
   void tryCopyPositions() {
     try {
       copyPositions();
@@ -70,7 +72,9 @@ final class SequenceCopier implements AutoCloseable {
 
   private static List<List<String>> splitBatches(List<String> items) {
     return IntStream.range(0, Math.ceilDiv(items.size(), BATCH_SIZE))
-        .mapToObj(index -> items.subList(index * BATCH_SIZE, Math.min(items.size(), (index + 1) * BATCH_SIZE)))
+        .mapToObj(
+            index ->
+                items.subList(index * BATCH_SIZE, Math.min(items.size(), (index + 1) * BATCH_SIZE)))
         .toList();
   }
 

@@ -1,11 +1,10 @@
 package io.kiloshard.controller.backup;
 
-import io.kiloshard.core.config.ConfigException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigException;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
 import java.io.ByteArrayInputStream;
@@ -19,6 +18,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -100,7 +100,8 @@ public final class Archive {
     }
   }
 
-  private static ClusterConfig addParameterIfValid(ClusterConfig config, String name, String value) {
+  private static ClusterConfig addParameterIfValid(
+      ClusterConfig config, String name, String value) {
     try {
       return config.withOverrides(Map.of(), Map.of(name, value));
     } catch (ConfigException e) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param name the index, which every shard also has
  * @param predicate the condition of a partial index, as SQL
  * @param columns every column that {@code parts} and {@code predicate} read
- * @param isAssignedImplicitly whether a trigger or a generation expression sets one of the columns, or the key reads the whole row
+ * @param isAssignedImplicitly whether a trigger or a generation expression sets one of the columns,
+ *     or the key reads the whole row
  */
 public record GlobalUniqueKey(
     String name,

@@ -292,7 +292,10 @@ final class CatalogBuilder {
                     shardKey != null
                         && key.listExactColumns().stream()
                             .noneMatch(name -> name.equals(shardKey) || name.equals(routingId)))
-            .map(key -> UniqueKeyRules.defineKey(relation, after, key, chooseClaims(relation, key, previous)))
+            .map(
+                key ->
+                    UniqueKeyRules.defineKey(
+                        relation, after, key, chooseClaims(relation, key, previous)))
             .toList();
     var table =
         new Table(
@@ -392,12 +395,16 @@ final class CatalogBuilder {
    * Keeps the claim table of an index that was already global, and names a new one otherwise.
    * REINDEX CONCURRENTLY can replace an index by one of the same name at any time.
    */
-  private TableName chooseClaims(Relation relation, Relation.UniqueKey key, @Nullable Previous previous) {
+  private TableName chooseClaims(
+      Relation relation, Relation.UniqueKey key, @Nullable Previous previous) {
     if (previous != null) {
       for (Relation.UniqueKey old : previous.relation().uniqueKeys()) {
         for (GlobalUniqueKey oldGlobal : previous.table().globalUniqueKeys()) {
-          if ((old.oid() == key.oid() || isReplacement(old, key, relation)) && oldGlobal.name().equals(old.name())) {
-            if (!UniqueKeyRules.keepsClaims(old, key)) {
+          if ((old.oid() == key.oid() || isReplacement(old, key, relation))
+              && oldGlobal.name().equals(old.name())) {
+            boolean isRebuilt =
+                old.hasSameDefinition(key) && previous.relation().fileNode() == relation.fileNode();
+            if (old.oid() == key.oid() ? !UniqueKeyRules.keepsClaims(old, key) : !isRebuilt) {
               outdatedClaims.add(oldGlobal.claims());
             }
             return oldGlobal.claims();
@@ -413,7 +420,8 @@ final class CatalogBuilder {
     return claims;
   }
 
-  private static boolean isReplacement(Relation.UniqueKey old, Relation.UniqueKey key, Relation relation) {
+  private static boolean isReplacement(
+      Relation.UniqueKey old, Relation.UniqueKey key, Relation relation) {
     return old.name().equals(key.name())
         && relation.uniqueKeys().stream().noneMatch(other -> other.oid() == old.oid());
   }

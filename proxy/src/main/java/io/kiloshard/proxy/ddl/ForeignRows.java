@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -8,6 +7,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SavepointCommand.Action;
+import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ChangeKind;
 import java.util.HashSet;

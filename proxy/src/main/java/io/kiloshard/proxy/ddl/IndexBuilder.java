@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -13,6 +12,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ChangeKind;

@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.List;
 import java.util.Objects;

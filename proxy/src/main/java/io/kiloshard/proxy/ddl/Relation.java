@@ -104,6 +104,13 @@ record Relation(
       @Nullable String expressions,
       @Nullable String predicate,
       List<KeyPart> parts) {
+    boolean hasSameDefinition(UniqueKey other) {
+      return nullsDistinct == other.nullsDistinct
+          && Objects.equals(expressions, other.expressions)
+          && Objects.equals(predicate, other.predicate)
+          && parts.equals(other.parts);
+    }
+
     /** Returns the columns whose values are identical in any two rows with equal keys. */
     List<String> listExactColumns() {
       return parts.stream()

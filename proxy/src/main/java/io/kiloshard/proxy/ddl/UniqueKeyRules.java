@@ -61,11 +61,12 @@ final class UniqueKeyRules {
             key.predicate(),
             columns,
             key.nullsDistinct(),
-            readsWholeRow || columns.stream()
-                .anyMatch(
-                    name ->
-                        relation.isComputed(name)
-                            || RoutineRules.isAssignedByTrigger(relation, schema, name)));
+            readsWholeRow
+                || columns.stream()
+                    .anyMatch(
+                        name ->
+                            relation.isComputed(name)
+                                || RoutineRules.isAssignedByTrigger(relation, schema, name)));
     checkKey(relation, key, defined);
     return defined;
   }

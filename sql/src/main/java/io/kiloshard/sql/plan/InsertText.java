@@ -201,6 +201,10 @@ public final class InsertText {
             .distinct()
             .toList();
     List<BitSet> unknownRows = keys.stream().map(_ -> new BitSet()).toList();
+    List<Boolean> isUnpredictable =
+        keys.stream()
+            .map(key -> isAssignedByTrigger(key) || new KeySql(table, key).readsWholeRow())
+            .toList();
     var values = new StringJoiner(", ");
     for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
       var cells = new StringJoiner(", ", "(", ")");
@@ -214,7 +218,8 @@ public final class InsertText {
                     .formatted(table.name().toSql(), SqlText.quoteIdentifier(column.name())));
         for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
           GlobalUniqueKey key = keys.get(keyIndex);
-          if (isAssignedByTrigger(key) || value == null && key.columns().contains(column.name())) {
+          if (isUnpredictable.get(keyIndex)
+              || value == null && key.columns().contains(column.name())) {
             unknownRows.get(keyIndex).set(rowIndex);
           }
         }
@@ -231,7 +236,10 @@ public final class InsertText {
                         getWithClause(),
                         KeySql.formatShardKey(table, "t"),
                         keys.stream()
-                            .map(key -> new KeySql(table, key).formatKeyColumns("t"))
+                            .map(key -> new KeySql(table, key))
+                            .map(
+                                sql ->
+                                    sql.readsWholeRow() ? "NULL, NULL" : sql.formatKeyColumns("t"))
                             .collect(joining(", ")),
                         addGeneratedColumns(source, generatedColumns)))
             .renderSql();

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,20 @@ public record KeySql(Table table, GlobalUniqueKey key) {
       Set.of("int2", "int4", "int8", "bool", "uuid", "text", "bpchar", "inet", "macaddr", "time");
 
   private static final Set<String> TYPE_WORDS =
-      Set.of("with", "without", "time", "zone", "varying", "precision", "year", "month", "day", "hour", "minute", "second", "to");
+      Set.of(
+          "with",
+          "without",
+          "time",
+          "zone",
+          "varying",
+          "precision",
+          "year",
+          "month",
+          "day",
+          "hour",
+          "minute",
+          "second",
+          "to");
 
   /** Tests whether a key can contain a value whose operator class compares {@code typeName}. */
   public static boolean supportsType(String typeName) {
@@ -134,7 +148,9 @@ public record KeySql(Table table, GlobalUniqueKey key) {
       GlobalUniqueKey.Part part = key.parts().get(index);
       // The index compares as its operator class does, whatever the column's type.
       String typeName =
-          part.operandType().name().equals("anyenum") ? part.typeName() : part.operandType().toSql();
+          part.operandType().name().equals("anyenum")
+              ? part.typeName()
+              : part.operandType().toSql();
       String stored = qualifyColumns(part.expression(), qualifier) + "::" + typeName;
       String value = "(%s ->> %d)::%s".formatted(jsonValues, index, typeName);
       String equality =
@@ -156,6 +172,13 @@ public record KeySql(Table table, GlobalUniqueKey key) {
         + '.'
         + SqlText.quoteIdentifier(table.getShardKeyColumn().name())
         + "::pg_catalog.text";
+  }
+
+  public boolean readsWholeRow() {
+    return Stream.concat(
+            key.parts().stream().map(GlobalUniqueKey.Part::expression),
+            Stream.ofNullable(key.predicate()))
+        .anyMatch(sql -> !listRowTokens(sql).isEmpty());
   }
 
   /** Tests whether the key has only columns and covers every row. */
@@ -200,7 +223,8 @@ public record KeySql(Table table, GlobalUniqueKey key) {
         splicer.insertText(name.start(), qualifier + '.');
       }
     }
-    listRowTokens(sql).forEach(name -> splicer.replaceSpan(new Span(name.start(), name.end()), qualifier));
+    listRowTokens(sql)
+        .forEach(name -> splicer.replaceSpan(new Span(name.start(), name.end()), qualifier));
     return '(' + splicer.renderSpan(new Span(0, sql.length())) + ')';
   }
 

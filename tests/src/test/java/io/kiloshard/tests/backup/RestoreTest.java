@@ -1,11 +1,10 @@
 package io.kiloshard.tests.backup;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kiloshard.core.json.Json;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.cli.Main;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
@@ -14,6 +13,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;

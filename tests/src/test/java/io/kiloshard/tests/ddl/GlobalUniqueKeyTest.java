@@ -1,6 +1,5 @@
 package io.kiloshard.tests.ddl;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -17,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -155,16 +155,20 @@ class GlobalUniqueKeyTest {
         Connection reader = cluster.openConnection(0)) {
       Sql.executeSql(
           owner,
-          "CREATE TABLE %s (id int PRIMARY KEY, code int, note text) WITH (shard_key = 'id')".formatted(table),
+          "CREATE TABLE %s (id int PRIMARY KEY, code int, note text) WITH (shard_key = 'id')"
+              .formatted(table),
           "INSERT INTO %s SELECT n, n FROM generate_series(1, 9) n".formatted(table),
           setup.formatted(table));
       Sql.executeSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
       Sql.executeSql(owner, refill.formatted(table));
 
       assertThat(Sql.queryRows(reader, "SELECT id FROM " + table + " WHERE code = 1")).hasSize(1);
-      assertThat(Sql.queryRows(reader, "SELECT id FROM " + table + " WHERE code IN (2, 3)")).hasSize(2);
-      assertThat(Sql.executeUpdate(reader, "UPDATE " + table + " SET note = '' WHERE code = 4")).isOne();
-      assertThat(Sql.executeUpdate(reader, "DELETE FROM " + table + " WHERE code IN (5, 6)")).isEqualTo(2);
+      assertThat(Sql.queryRows(reader, "SELECT id FROM " + table + " WHERE code IN (2, 3)"))
+          .hasSize(2);
+      assertThat(Sql.executeUpdate(reader, "UPDATE " + table + " SET note = '' WHERE code = 4"))
+          .isOne();
+      assertThat(Sql.executeUpdate(reader, "DELETE FROM " + table + " WHERE code IN (5, 6)"))
+          .isEqualTo(2);
       Sql.executeSql(reader, "COMMIT");
     }
   }
@@ -197,7 +201,8 @@ class GlobalUniqueKeyTest {
           "ALTER TYPE label RENAME VALUE 'open' TO 'active'");
 
       for (int id = 2; id <= 8; id++) {
-        Sql.assertSqlState("23505", connection, "UPDATE items SET " + duplicate + " WHERE id = " + id);
+        Sql.assertSqlState(
+            "23505", connection, "UPDATE items SET " + duplicate + " WHERE id = " + id);
       }
     }
   }
@@ -215,7 +220,9 @@ class GlobalUniqueKeyTest {
                       .mapToObj(
                           index ->
                               Sql.tryExecuteSql(connection, formatCreateTable("beside_" + index))
-                                  + Sql.tryExecuteSql(connection, "INSERT INTO rebuilt VALUES (%1$d, %1$d)".formatted(index)))
+                                  + Sql.tryExecuteSql(
+                                      connection,
+                                      "INSERT INTO rebuilt VALUES (%1$d, %1$d)".formatted(index)))
                       .toList(),
               Thread::startVirtualThread);
       while (!changes.isDone()) {

@@ -1,6 +1,5 @@
 package io.kiloshard.tests.move;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -312,16 +312,22 @@ class InterruptedMembershipTest {
           Sql.executeSql(shard, createSequences.formatted(start, start + 499));
         }
       }
-      Sql.executeSql(connection, "SELECT setval('counters.s0', 7, false), setval('counters.s2999', 9)");
+      Sql.executeSql(
+          connection, "SELECT setval('counters.s0', 7, false), setval('counters.s2999', 9)");
       var move = startCommand("bucket", "move", "0", "--to", "shard-1");
       long lastValue = 0;
       for (long deadline = System.nanoTime() + Duration.ofSeconds(90).toNanos();
-          !move.isDone() && System.nanoTime() < deadline; Thread.sleep(20)) {
-        assertThat(Sql.queryLong(connection, "SELECT nextval('counters.s1')")).isEqualTo(++lastValue);
+          !move.isDone() && System.nanoTime() < deadline;
+          Thread.sleep(20)) {
+        assertThat(Sql.queryLong(connection, "SELECT nextval('counters.s1')"))
+            .isEqualTo(++lastValue);
       }
 
       assertThat(move).isDone();
-      assertThat(Sql.queryRows(connection, "SELECT nextval('counters.s0'), nextval('counters.s1'), nextval('counters.s2999')"))
+      assertThat(
+              Sql.queryRows(
+                  connection,
+                  "SELECT nextval('counters.s0'), nextval('counters.s1'), nextval('counters.s2999')"))
           .containsExactly(List.of("7", Long.toString(lastValue + 1), "10"));
     } finally {
       Sql.executeSql(connection, "DROP SCHEMA counters CASCADE");

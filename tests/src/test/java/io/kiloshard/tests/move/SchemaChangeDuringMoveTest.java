@@ -1,11 +1,8 @@
 package io.kiloshard.tests.move;
 
-import io.kiloshard.core.routing.Buckets;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
@@ -13,7 +10,10 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -575,17 +575,28 @@ class SchemaChangeDuringMoveTest {
         "INSERT INTO users SELECT min(n), 'kept' FROM " + MOVING_KEYS,
         "INSERT INTO users SELECT max(n), 'deleted' FROM " + MOVING_KEYS);
     Set<Integer> buckets =
-        cluster.getStatus().get("shards").get(isReleased ? sourceIndex : 1 - sourceIndex).get("buckets")
-            .valueStream().map(bucket -> bucket.asInt()).filter(bucket -> bucket != Buckets.HOME_BUCKET).collect(Collectors.toSet());
+        cluster
+            .getStatus()
+            .get("shards")
+            .get(isReleased ? sourceIndex : 1 - sourceIndex)
+            .get("buckets")
+            .valueStream()
+            .map(bucket -> bucket.asInt())
+            .filter(bucket -> bucket != Buckets.HOME_BUCKET)
+            .collect(Collectors.toSet());
     int idBesideCopy =
-        IntStream.iterate(1, id -> id + 1).filter(id -> buckets.contains(Buckets.hashInteger(id))).findFirst().orElseThrow();
+        IntStream.iterate(1, id -> id + 1)
+            .filter(id -> buckets.contains(Buckets.hashInteger(id)))
+            .findFirst()
+            .orElseThrow();
     if (isReleased) {
       moveUntilCleanup();
     } else {
       moveUntilImportOf("z.last");
     }
     Sql.executeSql(connection, "DELETE FROM users WHERE email = 'deleted'");
-    String insert = "INSERT INTO users VALUES (" + idBesideCopy + ", '%s') ON CONFLICT (email) DO %s";
+    String insert =
+        "INSERT INTO users VALUES (" + idBesideCopy + ", '%s') ON CONFLICT (email) DO %s";
     String update = "UPDATE SET visits = users.visits + 1";
 
     Sql.assertSqlState("40001", connection, insert.formatted("KEPT", update));

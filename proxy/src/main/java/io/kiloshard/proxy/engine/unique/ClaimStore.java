@@ -1,17 +1,17 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.catalog.SqlText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -119,7 +119,8 @@ public final class ClaimStore {
     String claimQuery = "SELECT shard_key, xmin FROM " + name + " WHERE digest = $1";
     String digests = "pg_catalog.json_array_elements_text($1)::pg_catalog.uuid";
     String claimsQuery =
-        "SELECT digest, shard_key, xmin FROM %s WHERE digest = ANY (ARRAY(SELECT %s))".formatted(name, digests);
+        "SELECT digest, shard_key, xmin FROM %s WHERE digest = ANY (ARRAY(SELECT %s))"
+            .formatted(name, digests);
     readClaim = createStatement(Access.READ, claims, claimQuery);
     readClaims = createStatement(Access.READ, claims, claimsQuery);
     // A refill gives the table a new file, and an earlier snapshot sees none of its claims.
@@ -128,12 +129,16 @@ public final class ClaimStore {
                 + " AND relfilenode = pg_catalog.pg_relation_filenode(oid::pg_catalog.regclass))")
             .formatted(SqlText.quoteLiteral(name));
     readSnapshotClaim =
-        createStatement(Access.READ, claims, claimQuery + " UNION ALL SELECT NULL, NULL WHERE " + precedesRefill);
+        createStatement(
+            Access.READ,
+            claims,
+            claimQuery + " UNION ALL SELECT NULL, NULL WHERE " + precedesRefill);
     readSnapshotClaims =
         createStatement(
             Access.READ,
             claims,
-            "%s UNION ALL SELECT %s, NULL, NULL WHERE %s".formatted(claimsQuery, digests, precedesRefill));
+            "%s UNION ALL SELECT %s, NULL, NULL WHERE %s"
+                .formatted(claimsQuery, digests, precedesRefill));
     String search =
         "SELECT digest FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s"
             .formatted(
@@ -407,7 +412,8 @@ public final class ClaimStore {
    * with one snapshot sees two if it has claimed a key that another has released since.
    */
   CompletableFuture<List<@Nullable String>> readClaim(ShardGateway gateway, UUID digest) {
-    return executeOnClaim(gateway, gateway.hasSingleSnapshot() ? readSnapshotClaim : readClaim, digest)
+    return executeOnClaim(
+            gateway, gateway.hasSingleSnapshot() ? readSnapshotClaim : readClaim, digest)
         .thenApply(
             result ->
                 result.rows().decodeRows().stream()
@@ -422,7 +428,11 @@ public final class ClaimStore {
     if (digests.isEmpty()) {
       return completedFuture(Map.of());
     }
-    return scatterRecords(gateway, gateway.hasSingleSnapshot() ? readSnapshotClaims : readClaims, List.copyOf(digests), Buckets::hashUuid)
+    return scatterRecords(
+            gateway,
+            gateway.hasSingleSnapshot() ? readSnapshotClaims : readClaims,
+            List.copyOf(digests),
+            Buckets::hashUuid)
         .thenCompose(ClaimStore::collectRows)
         .thenApply(
             rows ->

@@ -45,6 +45,9 @@ final class ClaimingWrite {
   /** The shard keys of the rows that the statement has written so far. */
   private final Set<String> writtenShardKeys = new HashSet<>();
 
+  /** Those of the rows that ON CONFLICT has updated. */
+  private final Set<String> updatedShardKeys = new HashSet<>();
+
   ClaimingWrite(ClaimKeysOperator plan, QueryContext context) {
     this.plan = plan;
     this.context = context;
@@ -76,6 +79,10 @@ final class ClaimingWrite {
     return Optional.ofNullable(requireNonNull(writtenKeys.get(arbiter)).get(digest));
   }
 
+  Set<String> getUpdatedShardKeys() {
+    return updatedShardKeys;
+  }
+
   /** Returns the command tag. */
   CompletableFuture<String> executeWrite(Operator write, Parameters parameters) {
     int columnCount = plan.getVisibleCount() + 2 + 2 * plan.getStores().size();
@@ -96,6 +103,11 @@ final class ClaimingWrite {
           plan.getMaxBytes());
     }
     List<byte[][]> rows = batch.decodeRows();
+    if (!writtenKeys.isEmpty()) {
+      rows.stream()
+          .filter(row -> row[plan.getVisibleCount() + 1][0] != 't')
+          .forEach(row -> updatedShardKeys.add(Claim.decodeText(row[plan.getVisibleCount()])));
+    }
     if (!earlierHolders.isEmpty()) {
       rows.forEach(this::checkEarlierHolders);
     }

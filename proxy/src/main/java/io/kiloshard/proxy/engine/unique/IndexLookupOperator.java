@@ -38,7 +38,9 @@ record IndexLookupOperator(IndexLookupNode node, ClaimStore store, Operator rout
         .readClaim(context.getGateway(), digest)
         .thenCompose(
             claim ->
-                ClaimStore.listShardKeys(claim).count() > 1 || ClaimStore.precedesRefill(claim) || claim.isEmpty() && needsClaim
+                ClaimStore.listShardKeys(claim).count() > 1
+                        || ClaimStore.precedesRefill(claim)
+                        || claim.isEmpty() && needsClaim
                     ? plain.execute(context, parameters)
                     : executeRouted(context, parameters, digest, claim));
   }

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.proxy.engine.PreparedQuery;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates the keys of an INSERT's rows before they are written. Thread-safe. */
 record KeyPredictor(PreparedQuery query, RenumberedSql sql, List<BitSet> unknownRows) {
@@ -39,7 +39,8 @@ record KeyPredictor(PreparedQuery query, RenumberedSql sql, List<BitSet> unknown
   }
 
   /** Returns each row's shard key, or null if that is unknown. */
-  CompletableFuture<List<@Nullable String>> predictShardKeys(QueryContext context, Parameters parameters) {
+  CompletableFuture<List<@Nullable String>> predictShardKeys(
+      QueryContext context, Parameters parameters) {
     return queryRows(context, parameters)
         .thenApply(rows -> rows.stream().map(row -> Claim.decodeText(row[0])).toList());
   }

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.core.routing.BucketSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +8,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -165,8 +165,13 @@ record UniqueInsert(
           .thenCompose(
               shardKeys -> {
                 // A row with a known key can be diverted to the shard of any holder.
-                boolean mayDivert = plan.arbiters.stream().anyMatch(store -> !claimsByKey.get(plan.stores.indexOf(store)).isEmpty());
-                return UnknownKeyGuard.createGuard(context.getGateway(), arbiter, mayDivert ? BucketSet.ALL : UnknownKeyGuard.findBuckets(arbiter, shardKeys));
+                boolean mayDivert =
+                    plan.arbiters.stream()
+                        .anyMatch(store -> !claimsByKey.get(plan.stores.indexOf(store)).isEmpty());
+                return UnknownKeyGuard.createGuard(
+                    context.getGateway(),
+                    arbiter,
+                    mayDivert ? BucketSet.ALL : UnknownKeyGuard.findBuckets(arbiter, shardKeys));
               })
           .thenCompose(
               guard ->
@@ -174,7 +179,9 @@ record UniqueInsert(
                       .thenCompose(
                           commandTag ->
                               guard
-                                  .checkOutcome(affectedCount < plan.text.getRowCount(), write.getUpdatedShardKeys())
+                                  .checkOutcome(
+                                      affectedCount < plan.text.getRowCount(),
+                                      write.getUpdatedShardKeys())
                                   .thenApply(_ -> commandTag)));
     }
 

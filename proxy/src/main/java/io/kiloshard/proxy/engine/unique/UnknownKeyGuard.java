@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -47,7 +46,8 @@ record UnknownKeyGuard(
   CompletableFuture<Void> checkOutcome(boolean hasSkippedRows, Set<String> updatedShardKeys) {
     BucketSet updatedBuckets = findBuckets(arbiter, updatedShardKeys);
     boolean hasUpdatedOnlyOwnedRows =
-        updatedBuckets.isEmpty() || (proposedBuckets.size() == 1 && updatedBuckets.equals(proposedBuckets));
+        updatedBuckets.isEmpty()
+            || (proposedBuckets.size() == 1 && updatedBuckets.equals(proposedBuckets));
     if (!hasSkippedRows && hasUpdatedOnlyOwnedRows) {
       return CompletableFuture.allOf();
     }
@@ -67,7 +67,8 @@ record UnknownKeyGuard(
   /** Makes the cutovers of {@code buckets} wait for the transaction, and its fences cover them. */
   private CompletableFuture<?> registerWrites(BucketSet buckets) {
     var call =
-        new ShardCall(ShardStatement.ofTableWrite(arbiter.getSql().table(), "SELECT"), Parameters.EMPTY);
+        new ShardCall(
+            ShardStatement.ofTableWrite(arbiter.getSql().table(), "SELECT"), Parameters.EMPTY);
     return buckets.isEmpty() ? CompletableFuture.allOf() : gateway.scatterCall(buckets, _ -> call);
   }
 
@@ -84,12 +85,19 @@ record UnknownKeyGuard(
                             ShardResult::shardId,
                             part -> OwnershipState.decodeState(part.result()),
                             (first, second) ->
-                                new OwnershipState(second.hadForeignRowsSince(first) || first.hasForeignRows(), second.revision()))));
+                                new OwnershipState(
+                                    second.hadForeignRowsSince(first) || first.hasForeignRows(),
+                                    second.revision()))));
   }
 
   /** A null shard key is not known yet, and can have any bucket. */
   static BucketSet findBuckets(ClaimStore store, Collection<? extends @Nullable String> shardKeys) {
-    return shardKeys.stream().anyMatch(Objects::isNull) ? BucketSet.ALL : BucketSet.of(
-        shardKeys.stream().map(Objects::requireNonNull).mapToInt(store::findRowBucket).toArray());
+    return shardKeys.stream().anyMatch(Objects::isNull)
+        ? BucketSet.ALL
+        : BucketSet.of(
+            shardKeys.stream()
+                .map(Objects::requireNonNull)
+                .mapToInt(store::findRowBucket)
+                .toArray());
   }
 }
