@@ -183,13 +183,15 @@ class ImportTest {
   void resumesAfterAFailureAndRefusesAWrongCopy() throws Exception {
     Sql.executeSql(
         source,
-        "SET app.minimum = 0",
-        "CREATE TABLE scores (id int PRIMARY KEY, points int CHECK (points >= coalesce(current_setting('app.minimum', true), '1')::int))",
-        "INSERT INTO scores SELECT n, sign(600000 - n) FROM generate_series(1, 600000) n");
+        "CREATE FUNCTION get_rank(points int) RETURNS int IMMUTABLE RETURN 1",
+        "CREATE TABLE scores (id int PRIMARY KEY, points int, rank int GENERATED ALWAYS AS (get_rank(points)) STORED)",
+        "INSERT INTO scores SELECT n, sign(600000 - n) FROM generate_series(1, 600000) n",
+        // The cluster computes the column again, which fails for the last row.
+        "CREATE OR REPLACE FUNCTION get_rank(points int) RETURNS int IMMUTABLE RETURN points / points");
     String placement = "scores: {shard_key: id}";
 
     assertThat(runImport("start", placement, "--jobs=1").errorOutput())
-        .contains("scores_points_check");
+        .contains("division by zero");
     assertThat(Sql.queryLong(target, "SELECT count(*) FROM scores")).isBetween(1L, 599_999L);
     assertThat(runImport("cutover", placement).errorOutput()).contains("the copy is incomplete");
     Sql.executeSql(source, "UPDATE scores SET points = 2 WHERE id % 10 = 0");

@@ -1,0 +1,17 @@
+# An upsert during a move updated the outdated copy, and was lost
+
+**Found by** a model tester (`upsert_updates_outdated_copy`). An earlier one had listed it as a lead.
+
+**Symptom.** Of 180 acknowledged `ON CONFLICT … DO UPDATE` increments, 3 were stored. DO NOTHING skipped its row because of the copy of a deleted one.
+
+**Cause.** If a trigger or a volatile value sets a global key, the proxy has no claim for the row. The shard's own index then resolves the conflict against any row
+that it stores: a copy of a moving bucket, or a row of an owned bucket that the request had not named to the cutover.
+
+**Fix.** `UnknownKeyGuard` reads the ownership state of the proposed rows' shards before such a statement. If it skipped a row, or updated one outside its only bucket, the guard
+registers the updated buckets as written. It then gives `40001` if one of those shards has had rows that it does not own.
+
+**Test.** `SchemaChangeDuringMoveTest.resolvesNoConflictOfAnUnknownKeyAgainstACopy`.
+
+**Attempts and costs.** Such a statement takes two more round trips, and up to four after a conflict. With an unknown shard key, or a second global key with a known value,
+they go to all shards. A conflict with an owned row can get `40001` too while its shard has copies, because a skipped row returns nothing that would tell the two apart.
+Returning the updated row's `ctid` to its owner was rejected: an AFTER trigger can change it.
