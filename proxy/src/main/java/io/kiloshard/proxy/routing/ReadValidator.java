@@ -194,6 +194,8 @@ final class ReadValidator {
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, int shardId, ShardCall call) {
+    // The next attempt may choose other rows, which are free.
+    skipsLockedRows |= call.statement().effects().hasFlag(Effects.Flag.OBSERVES_LOCKS);
     if (round.key.equals(UNVALIDATED_KEY)) {
       return null;
     }
@@ -316,8 +318,6 @@ final class ReadValidator {
   /** Must be called before each validated call that writes or locks in a transaction. */
   void recordValidatedWrite(BucketSet callBuckets, ShardCall call, SessionSettings settings) {
     Effects effects = call.statement().effects();
-    // The next attempt may choose other rows, which are free.
-    skipsLockedRows |= effects.hasFlag(Effects.Flag.OBSERVES_LOCKS);
     if (effects.hasFlag(Effects.Flag.SCANS_ROWS) && !skipsLockedRows) {
       writeLocks.addWrite(callBuckets, call, settings);
     }

@@ -11,6 +11,7 @@ import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -39,6 +40,11 @@ public final class EffectAnalyzer {
   public EffectAnalyzer(Analysis analysis) {
     this.analysis = analysis;
     reach = new ForeignKeyReach(analysis);
+  }
+
+  /** Tests whether a text with the identifiers {@code names} can have NOWAIT or SKIP LOCKED. */
+  public static boolean observesLocks(Collection<String> names) {
+    return names.contains("nowait") || names.containsAll(List.of("skip", "locked"));
   }
 
   /**
@@ -79,7 +85,7 @@ public final class EffectAnalyzer {
                     && !insert.getAssignments().isEmpty())) {
       flags.add(Effects.Flag.UPDATES_ON_CONFLICT);
     }
-    if (!isReadOnly && (names.contains("nowait") || names.containsAll(List.of("skip", "locked")))) {
+    if (!isReadOnly && observesLocks(names)) {
       flags.add(Effects.Flag.OBSERVES_LOCKS);
     }
     if (!Collections.disjoint(names, analysis.catalog().timeChecks().typeNames())) {

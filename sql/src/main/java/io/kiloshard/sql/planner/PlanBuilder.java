@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.core.shard.WriteScope;
@@ -17,6 +19,7 @@ import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.SortItem;
+import io.kiloshard.sql.syntax.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -107,8 +110,28 @@ final class PlanBuilder {
               item.descending(),
               item.nullsFirst()));
     }
-    return scatter.withMerge(
-        new Merge(visibleCount, sortColumns, range, locking, lockCandidates, false));
+    return addWaitPolicy(scatter, locking)
+        .withMerge(new Merge(visibleCount, sortColumns, range, locking, lockCandidates, false));
+  }
+
+  /** The proxy appends {@code locking} to the step's text, so its effects lack that clause. */
+  private Step addWaitPolicy(Step scatter, String locking) {
+    if (!EffectAnalyzer.observesLocks(
+        Lexer.tokenize(locking).stream().map(Token::value).toList())) {
+      return scatter;
+    }
+    ShardQuery query = scatter.query();
+    ShardStatement statement = query.statement();
+    return new Step(
+        new ShardQuery(
+            effects.addLateralSql(
+                statement.withEffects(statement.effects().withFlags(Effects.Flag.OBSERVES_LOCKS))),
+            query.buckets(),
+            query.parameterTypes(),
+            query.usedParameters(),
+            query.singleUseParameters()),
+        scatter.merge(),
+        scatter.isLookup());
   }
 
   Step concatenateRows(Step scatter) {

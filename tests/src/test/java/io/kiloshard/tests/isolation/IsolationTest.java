@@ -37,10 +37,13 @@ class IsolationTest {
 
   IsolationTest() throws SQLException {}
 
-  @Test
-  void fetchSkipsNoRowOfATransactionThatHasReleasedAnotherRow() throws Exception {
+  /** The second condition does not route, so its query is a scatter. */
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "id + 0"})
+  void fetchSkipsNoRowOfATransactionThatHasReleasedAnotherRow(String key) throws Exception {
     String lockFirst = formatUpdate("savings", bank.getKey(0), 0);
-    String lockSecond = "SELECT id FROM accounts WHERE id = " + bank.getKey(1) + " FOR UPDATE";
+    String lockSecond =
+        "SELECT id FROM accounts WHERE %s = %d FOR UPDATE".formatted(key, bank.getKey(1));
     try (Connection holder = bank.openConnection(0)) {
       for (int index = 0; index < 20; index++) {
         executeSql(holder, "BEGIN", lockFirst, lockSecond);

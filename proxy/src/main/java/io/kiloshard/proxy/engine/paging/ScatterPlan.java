@@ -79,8 +79,7 @@ public final class ScatterPlan {
             .reduce(visibleColumnCount, Math::max);
     isSorted = !sortKeys.isEmpty();
     isRepeatable = locking.isEmpty() && query.access() == ShardStatement.Access.READ;
-    locksInOrder =
-        isSorted && !locking.isEmpty() && !query.effects().hasFlag(Effects.Flag.OBSERVES_LOCKS);
+    locksInOrder = isSorted && !locking.isEmpty();
   }
 
   /** Returns the selected rows without the hidden columns. Neither count may be negative. */
