@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.engine.paging;
 
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
