@@ -152,6 +152,11 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
+  public ShardInfo getCachedShard() {
+    return shard;
+  }
+
+  @Override
   public Set<String> listNodeNames() {
     return shard.nodes().stream().map(ShardNode::name).collect(Collectors.toSet());
   }
@@ -185,6 +190,11 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
                   () -> probeUntilAllHaveAnswered(name, session, statuses, firstProbes)));
     }
     return statuses;
+  }
+
+  @Override
+  public long readLastWriter(String node) {
+    return getSession(node).readLastWriter();
   }
 
   @Override
@@ -223,12 +233,9 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
-  public void drainAgent(String node) {
-    client.call(
-        shard.getNode(node).agentAddress().toSocketAddress(),
-        Replication.DRAIN_METHOD,
-        shard.id(),
-        Empty.class);
+  public void drainAgent(String node, boolean isRestart) {
+    Replication.drainShard(
+        client, shard.getNode(node).agentAddress().toSocketAddress(), shard.id(), isRestart);
   }
 
   @Override

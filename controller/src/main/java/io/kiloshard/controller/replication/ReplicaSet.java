@@ -1,6 +1,7 @@
 package io.kiloshard.controller.replication;
 
 import io.kiloshard.core.replication.RestartRequest.Repair;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.Versioned;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,9 @@ interface ReplicaSet {
   /** Returns the term in the routing table. */
   long getPublishedTerm();
 
+  /** Returns the shard's entry in the last routing table that this controller has seen. */
+  ShardInfo getCachedShard();
+
   /** Returns the shard's nodes in the routing table. */
   Set<String> listNodeNames();
 
@@ -41,6 +45,9 @@ interface ReplicaSet {
 
   /** Returns the status of each node that answers. */
   Map<String, NodeStatus> probeNodes();
+
+  /** Returns the last incarnation in the node's history of which it has a client's write, or 0. */
+  long readLastWriter(String node);
 
   /** Returns whether the node's host reports that nothing listens on its port. */
   boolean isStopped(String node);
@@ -56,8 +63,11 @@ interface ReplicaSet {
   /** Returns true if the node's agent serves the shard under a read lease. */
   boolean enableLease(String node);
 
-  /** Returns once the node's agent has no running work and admits none for some seconds. */
-  void drainAgent(String node);
+  /**
+   * Returns once the node's agent has no running work and admits none for some seconds. See {@link
+   * PrimaryChange#isRestart}.
+   */
+  void drainAgent(String node, boolean isRestart);
 
   /** Ends recovery on the node, after it has replayed all the WAL that it has acknowledged. */
   void promoteNode(String node);

@@ -56,6 +56,11 @@ final class ShardReplicator {
     if (current == null) {
       return;
     }
+    // Running nodes restore a routing table that ZooKeeper has lost, but not this record.
+    if (current.getState().lacksTerm(replicas.getCachedShard())) {
+      standbys = null;
+      current.writeState(current.getState().withLostTerm(replicas.getCachedShard()));
+    }
     if (needsNewPrimary(current.getState(), statuses)) {
       electPrimary(current, statuses);
     }
@@ -90,7 +95,7 @@ final class ShardReplicator {
    * Drains and cleanly restarts the primary, so that the next rounds elect {@code target}, or any
    * promotable standby if that is null. Does nothing once {@code term} has ended.
    */
-  void startSwitchover(long term, @Nullable String target) {
+  void startSwitchover(long term, @Nullable String target, boolean isRestart) {
     Map<String, NodeStatus> statuses = replicas.probeNodes();
     ReplicationState state = requireClaim(statuses).getState();
     if (state.term() != term) {
@@ -120,7 +125,7 @@ final class ShardReplicator {
                     new SqlException(
                         SqlState.UNAVAILABLE,
                         "the agent of " + names.getFirst() + " does not answer"));
-    replicas.drainAgent(state.primary());
+    replicas.drainAgent(state.primary(), isRestart);
     preferredPrimary = successor;
     primarySeenMillis = replicas.getMonotonicMillis();
     replicas.restartNode(state.primary(), Repair.NONE, successor);
@@ -316,12 +321,11 @@ final class ShardReplicator {
       ClaimedState current, String name, NodeStatus status, long servedIncarnation) {
     ReplicationState previous = current.getState();
     standbys = null;
+    long lsn = status.hasShardData() ? status.lsn() : 0;
+    // A refused disk keeps writing WAL, and can pass the position of the current disk.
+    long minimumLsn = status.stale() ? Math.min(lsn, previous.minimumLsn()) : lsn;
     current.writeState(
-        previous.createNextTerm(
-            name,
-            status.incarnation(),
-            status.hasShardData() ? status.lsn() : 0,
-            servedIncarnation));
+        previous.createNextTerm(name, status.incarnation(), minimumLsn, servedIncarnation));
     preferredPrimary = "";
     primarySeenMillis = replicas.getMonotonicMillis();
     LOG.info(

@@ -5,6 +5,7 @@ import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.Versioned;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,7 +39,7 @@ final class FailoverSimulation {
       new Versioned<>(ReplicationState.createInitial(1, "replica-0"), 0);
   long nowMillis;
   long metadataGeneration;
-  long publishedTerm;
+  ShardInfo publishedShard = ShardInfo.createInitial(0, "replica-0", "identity", List.of());
   int removalCount;
 
   final List<SimulatedController> controllers = new ArrayList<>();

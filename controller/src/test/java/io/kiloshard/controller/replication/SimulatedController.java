@@ -3,6 +3,7 @@ package io.kiloshard.controller.replication;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.Versioned;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ final class SimulatedController implements ReplicaSet {
   }
 
   void startSwitchover() {
-    runExclusively(() -> replicator.startSwitchover(simulation.stored.value().term(), null));
+    runExclusively(() -> replicator.startSwitchover(simulation.stored.value().term(), null, false));
   }
 
   void forcePrimary(long term, String target) {
@@ -111,12 +112,19 @@ final class SimulatedController implements ReplicaSet {
   @Override
   public void publishPrimary(String node, long term) {
     // Clients try every node, as with arbitrarily stale routing.
-    simulation.publishedTerm = Math.max(simulation.publishedTerm, term);
+    if (simulation.publishedShard.term() < term) {
+      simulation.publishedShard = simulation.publishedShard.withPrimary(node, term);
+    }
   }
 
   @Override
   public long getPublishedTerm() {
-    return simulation.publishedTerm;
+    return simulation.publishedShard.term();
+  }
+
+  @Override
+  public ShardInfo getCachedShard() {
+    return simulation.publishedShard;
   }
 
   @Override
@@ -172,7 +180,12 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
-  public void drainAgent(String node) {
+  public long readLastWriter(String name) {
+    return useSession(name).getStatus().getLastPrimary();
+  }
+
+  @Override
+  public void drainAgent(String node, boolean isRestart) {
     simulation.interleaveFaults();
   }
 

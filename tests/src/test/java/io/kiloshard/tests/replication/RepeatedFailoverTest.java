@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TimeBounds;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kills primaries during other work. */
 class RepeatedFailoverTest extends FailoverFixture {
@@ -68,9 +68,7 @@ class RepeatedFailoverTest extends FailoverFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-subtransactions-delay-recovery.md",
-      withExceptions = TimeoutException.class)
+  @Tag(TimeBounds.TAG)
   void resumesWithinFiveSecondsOfACrashDuringManySubtransactions() throws Exception {
     startCluster(1);
     try (var connection = cluster.openConnection()) {
@@ -81,9 +79,10 @@ class RepeatedFailoverTest extends FailoverFixture {
 
     load.verifyProgress("crashed primary and standby");
 
-    if (System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(5)) {
-      throw new TimeoutException("writes resumed more than 5 s after the crash");
-    }
+    TimeBounds.checkBound(
+        "recovery with many subtransactions",
+        System.nanoTime() - startNanos,
+        Duration.ofSeconds(5));
   }
 
   @Test
