@@ -300,16 +300,14 @@ class InterruptedMembershipTest {
   @Test
   void homeBucketMovesWithThousandsOfSequences() throws Exception {
     Sql.executeSql(connection, "CREATE SCHEMA counters");
-    // Through a proxy, each of these would be a schema change of its own.
-    String createSequences =
-        "DO 'BEGIN FOR n IN %d..%d LOOP EXECUTE ''CREATE SEQUENCE counters.s'' || n; END LOOP; END'";
     cluster.runCommand("shard", "add", "--no-rebalance");
     try (Connection source = cluster.openShardConnection("shard-0");
         Connection target = cluster.openShardConnection("shard-1")) {
+      // Through a proxy, each of these would be a schema change of its own.
       for (Connection shard : List.of(source, target)) {
         Sql.executeSql(shard, "SET ROLE kiloshard");
         for (int start = 0; start < 3000; start += 500) {
-          Sql.executeSql(shard, createSequences.formatted(start, start + 499));
+          Sql.executeSql(shard, "DO 'BEGIN FOR n IN %d..%d LOOP EXECUTE ''CREATE SEQUENCE counters.s'' || n; END LOOP; END'".formatted(start, start + 499));
         }
       }
       Sql.executeSql(
