@@ -41,7 +41,10 @@ final class DeadlockDetector {
   private static final Duration GATHER_TIMEOUT = Duration.ofMillis(400);
   private static final long MIN_WAIT_MILLIS = 100;
 
-  /** More than a pool's backends. Later waiters are listed once earlier ones have ended. */
+  /**
+   * More than a pool's backends. Those that hold another shard's come first, since a cycle needs
+   * them. Later waiters are listed once earlier ones have ended.
+   */
   private static final int MAX_BACKEND_WAIT_COUNT = 128;
 
   /** Every agent may gather every other's waits, as behind a lock on a busy table. */
@@ -147,6 +150,7 @@ final class DeadlockDetector {
     waiters.stream()
         .sorted(
             Comparator.comparing(BackendUse::isAutocommit)
+                .thenComparing(use -> !use.usesOtherShards())
                 .thenComparingLong(use -> -use.statementMillis()))
         .limit(MAX_BACKEND_WAIT_COUNT)
         .forEach(

@@ -17,6 +17,7 @@ public interface TransactionControl {
    *
    * @param pid the backend's process ID, or 0 if it has no backend
    * @param waitingForBackend whether it waits for any other listed transaction to free a backend
+   * @param usesOtherShards whether it held a backend elsewhere when it asked for one here
    * @param statementMillis how long the current statement has been running, or 0 when idle
    * @param queueHeadId the transaction whose wait for a row this one shares, without a backend
    * @param blockerIds the transactions whose reservations it waits for
@@ -30,6 +31,7 @@ public interface TransactionControl {
       boolean isAutocommit,
       boolean isCommitting,
       boolean waitingForBackend,
+      boolean usesOtherShards,
       long statementMillis,
       @Nullable TransactionId queueHeadId,
       Set<TransactionId> blockerIds,

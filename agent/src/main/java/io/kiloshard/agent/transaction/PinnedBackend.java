@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,9 @@ final class PinnedBackend {
 
   private static final String PARALLEL_WORKERS = "max_parallel_workers";
 
+  private static final Set<String> SNAPSHOT_IMPORT_ROUTINES =
+      Set.of("ImportSnapshot", "SetTransactionSnapshot");
+
   private record Lease(Backend backend, TransactionSettings settings, Portals portals) {}
 
   private final ShardResources shard;
@@ -101,6 +105,10 @@ final class PinnedBackend {
 
   boolean isWaitingForPool() {
     return acquiring && shard.pool().isExhausted(purpose);
+  }
+
+  boolean isForLaterShard() {
+    return purpose.compareTo(Purpose.SECOND_SHARD) <= 0;
   }
 
   /** Runs a statement, after BEGIN if it is the first and needs a transaction block. */
@@ -556,9 +564,15 @@ final class PinnedBackend {
 
   /** Replaces the error that a cancellation caused by the reason for that cancellation. */
   private static @Nullable SqlException findError(PendingRequest request, Outcome outcome) {
-    return outcome.error() != null && request.abortError != null
-        ? request.abortError
-        : outcome.error();
+    SqlException error = outcome.error();
+    if (error != null && request.abortError != null) {
+      return request.abortError;
+    }
+    // A failed export, as on a full disk, ends the earlier ones of its transaction.
+    return error != null && SNAPSHOT_IMPORT_ROUTINES.contains(error.getFields().getOrDefault('R', ""))
+        ? new SqlException(SqlState.SERIALIZATION_FAILURE, "the shard has lost the transaction's snapshot")
+            .withField('D', error.getMessage())
+        : error;
   }
 
   private static CompletableFuture<ShardReply> createFailure(SqlException error) {

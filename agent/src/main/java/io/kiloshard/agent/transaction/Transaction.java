@@ -543,6 +543,7 @@ public final class Transaction extends TransactionPart {
             isAutocommit,
             !isOpen(),
             backend.isWaitingForPool(),
+            backend.isForLaterShard(),
             statementMillis,
             headId,
             blockerIds,

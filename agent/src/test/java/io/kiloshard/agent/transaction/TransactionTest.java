@@ -23,7 +23,12 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardRequest.TakeCut;
+import io.kiloshard.core.shard.TableSet;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.testing.Polling;
@@ -222,6 +227,29 @@ class TransactionTest extends AgentFixture {
 
       assertThat(TestProxy.awaitText(reply)).isEqualTo("INSERT 0 1");
     }
+  }
+
+  @Test
+  void snapshotThatAFailedExportHasEndedGives40001() throws Exception {
+    assertThat(reserveCut(1)).isEmpty();
+    assertThat(reserveCut(2)).isEmpty();
+    assertThat(awaitText(proxy.sendRequest(new TakeCut(0, 1, 1)))).isEmpty();
+    Path snapshots = agent.getPostgres().getDirectory().resolve("pg_snapshots");
+    Path moved = Files.move(snapshots, snapshots.resolveSibling("moved_snapshots"));
+    try {
+      assertThat(awaitText(proxy.sendRequest(new TakeCut(0, 2, 2)))).isEqualTo("SNAPSHOT_LOST");
+    } finally {
+      Files.move(moved, snapshots);
+    }
+
+    var reader = new Participation(createTransaction().id(), Isolation.REPEATABLE_READ, true, 0, 1);
+    assertThat(awaitText(proxy.sendStatement(reader, Access.READ, "SELECT count(*) FROM items")))
+        .isEqualTo("40001");
+  }
+
+  private String reserveCut(long cutId) {
+    return awaitText(
+        proxy.sendRequest(new ReserveCut(0, cutId, TableSet.ALL, true, true, true, 60_000, false)));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.kiloshard.controller.backup;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.MetadataStore;
@@ -96,6 +97,7 @@ final class ClusterArchiver implements AutoCloseable {
                 archiver ->
                     archiver.archivePoint(
                         Objects.requireNonNull(endLsns.get(archiver.getShard().id())))));
+    claimAddedIdNumbers(archive);
     archive.writePoint(point);
     return Optional.of(point);
   }
@@ -128,6 +130,14 @@ final class ClusterArchiver implements AutoCloseable {
           return true;
         });
     return runOnShards(archiver -> archiver.getSource().createRestorePoint(name, pauseId));
+  }
+
+  /** An ID server can be added without a change of this host's configuration file. */
+  private void claimAddedIdNumbers(Archive archive) throws IOException {
+    List<String> numbers = store.listRecords(ID_CEILINGS_PATH);
+    if (numbers.size() > config.getNodes(Role.ID_SERVER).size()) {
+      archive.getIdNumberClaims().addClaims(config, numbers.stream().map(Integer::valueOf).toList());
+    }
   }
 
   private long readIdCeiling() {

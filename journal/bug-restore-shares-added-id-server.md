@@ -1,0 +1,11 @@
+# A restored cluster took the number of an added ID server
+
+**Found by** a model tester.
+
+**Symptom.** The original gained a fourth ID server while its controllers kept running. A restore then used the numbers 3 to 5, and both clusters issued 176 equal IDs within 6 s.
+
+**Cause.** The restore counted the ID servers in the archive's configuration, which was [the one from the controller's start](bug-restore-has-former-users.md).
+
+**Fix.** The archive follows the controller's file. That copy can be outdated too, so each restore point also claims the numbers that have a ceiling in ZooKeeper, if they outnumber the configured servers.
+
+**Test.** `AddedIdServerTest`, which writes the fourth ceiling itself.
