@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.engine.paging;
 
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
@@ -79,8 +78,7 @@ public final class ScatterPlan {
             .reduce(visibleColumnCount, Math::max);
     isSorted = !sortKeys.isEmpty();
     isRepeatable = locking.isEmpty() && query.access() == ShardStatement.Access.READ;
-    locksInOrder =
-        isSorted && !locking.isEmpty() && !query.effects().hasFlag(Effects.Flag.OBSERVES_LOCKS);
+    locksInOrder = isSorted && !locking.isEmpty();
   }
 
   /** Returns the selected rows without the hidden columns. Neither count may be negative. */
