@@ -569,8 +569,10 @@ final class PinnedBackend {
       return request.abortError;
     }
     // A failed export, as on a full disk, ends the earlier ones of its transaction.
-    return error != null && SNAPSHOT_IMPORT_ROUTINES.contains(error.getFields().getOrDefault('R', ""))
-        ? new SqlException(SqlState.SERIALIZATION_FAILURE, "the shard has lost the transaction's snapshot")
+    return error != null
+            && SNAPSHOT_IMPORT_ROUTINES.contains(error.getFields().getOrDefault('R', ""))
+        ? new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "the shard has lost the transaction's snapshot")
             .withField('D', error.getMessage())
         : error;
   }

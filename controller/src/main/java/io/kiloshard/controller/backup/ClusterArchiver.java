@@ -136,7 +136,9 @@ final class ClusterArchiver implements AutoCloseable {
   private void claimAddedIdNumbers(Archive archive) throws IOException {
     List<String> numbers = store.listRecords(ID_CEILINGS_PATH);
     if (numbers.size() > config.getNodes(Role.ID_SERVER).size()) {
-      archive.getIdNumberClaims().addClaims(config, numbers.stream().map(Integer::valueOf).toList());
+      archive
+          .getIdNumberClaims()
+          .addClaims(config, numbers.stream().map(Integer::valueOf).toList());
     }
   }
 

@@ -30,7 +30,8 @@ class AddedIdServerTest {
 
     Path restored = directory.resolve("restored");
     CommandResult result =
-        CommandResult.executeCommand("backup", "restore", "--from=" + archive, "--data-dir=" + restored);
+        CommandResult.executeCommand(
+            "backup", "restore", "--from=" + archive, "--data-dir=" + restored);
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
     assertThat(
