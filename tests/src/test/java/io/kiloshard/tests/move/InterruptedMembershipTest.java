@@ -307,7 +307,10 @@ class InterruptedMembershipTest {
       for (Connection shard : List.of(source, target)) {
         Sql.executeSql(shard, "SET ROLE kiloshard");
         for (int start = 0; start < 3000; start += 500) {
-          Sql.executeSql(shard, "DO 'BEGIN FOR n IN %d..%d LOOP EXECUTE ''CREATE SEQUENCE counters.s'' || n; END LOOP; END'".formatted(start, start + 499));
+          Sql.executeSql(
+              shard,
+              "DO 'BEGIN FOR n IN %d..%d LOOP EXECUTE ''CREATE SEQUENCE counters.s'' || n; END LOOP; END'"
+                  .formatted(start, start + 499));
         }
       }
       Sql.executeSql(
