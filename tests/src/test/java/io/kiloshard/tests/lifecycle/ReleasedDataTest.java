@@ -1,5 +1,6 @@
 package io.kiloshard.tests.lifecycle;
 
+import io.kiloshard.tests.harness.Sql;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -156,6 +157,47 @@ class ReleasedDataTest {
   }
 
   /** A function that is replaced on the shards stands for one that another release has analyzed. */
+  @Test
+  void runningProxyCompletesACatalogFromAnEarlierRelease() throws SQLException {
+    waitForMove();
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE TABLE members (id bigserial PRIMARY KEY, email text UNIQUE) WITH (shard_key = 'id')",
+          "CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
+          "CREATE TRIGGER keep_row BEFORE UPDATE ON members FOR EACH ROW EXECUTE FUNCTION keep_row()");
+      // An earlier proxy stores no write rules, and an earlier agent drops the stored ones.
+      for (boolean hasStoredRules : List.of(false, true)) {
+        cluster.queryShards(
+            """
+            UPDATE kiloshard.catalog
+               SET version = version + 1,
+                   document = replace(document, '"write_rules"', '"unknown_field"')::jsonb
+                              || jsonb_build_object('version', version + 1, 'schema_version', version + 1, 'history', NULL)
+            RETURNING version
+            """);
+        cluster.killNode("agent-0");
+        cluster.waitUntilReady();
+        if (hasStoredRules) {
+          cluster.queryShards(
+              """
+              UPDATE kiloshard.catalog SET document = replace(document, '"unknown_field"', '"write_rules"')
+              RETURNING version
+              """);
+        }
+        queryLong(connection, "SELECT count(*) FROM members");
+
+        Polling.waitUntil(
+            "the upsert is accepted",
+            () ->
+                Sql.tryExecuteSql(
+                        connection,
+                        "INSERT INTO members (email) VALUES ('a') ON CONFLICT (email) DO NOTHING")
+                    .equals("success"));
+      }
+    }
+  }
+
   @Test
   void startingProxyRepeatsTheAnalysisOfFunctions() throws SQLException, IOException {
     waitForMove();
