@@ -17,3 +17,10 @@ The log omits TRUNCATE, so truncated rows come back, like deleted ones.
 The first case ends by starting all nodes without a quorum and reading. The shards now [wait for ZooKeeper](bug-old-disk-serves.md) there, so it needs `node skip-witnesses`.
 
 **Tests.** `DataLossRepairTest`, `OldDiskAfterMoveTest`, `ShardRestartTest`.
+
+## A prepared schema change
+
+A model reviewer's lead, reproduced. It locks the catalog row, and nothing resolves it on a stale disk, so every run of the command ended with a lock timeout. The command now rolls back the prepared transactions
+that lock the catalog, and replays the change if another shard has committed it. Rows that the same transaction wrote on that shard are part of the accepted loss.
+
+**Test.** `DataLossRepairTest.acceptsOldDiskWithAPreparedSchemaChange`.

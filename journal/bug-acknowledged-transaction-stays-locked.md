@@ -23,4 +23,7 @@ then have committed and shown its rows, or never have prepared, and both look th
 directory instead, but the case then restarts a shard together with its agent while the other shard is silent. Such a shard [waits for its witnesses](bug-old-disk-serves.md), with or without a prepared transaction:
 a copy of the case that lets the transfer finish first fails too. `partition_write_invisible_after_agent_restart` passes.
 
+A second model checked that. The case is inconclusive because of this fix, not of the wait for witnesses. The copy without the block is refused until `node skip-witnesses`, and then reads the right balance
+while the other shard is still silent. The wait could be dropped when the agent's own record matches the disk, but a snapshot of the whole host matches too, and would then serve half a transfer.
+
 **Tests.** `InterruptedCommitTest`: `showsAllPartsBeforeCommitPreparedAndAcknowledgesOnlyAfterIt`, `acknowledgesDecidedCommitAndFinishesItWhenTheShardReturns` and `withdrawsPreparedPartsWhenAShardFallsSilent`.

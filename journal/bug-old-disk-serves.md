@@ -24,6 +24,7 @@ the configuration file, refused its disk under a neighbour's ID, and reported th
 before the commit. Every disk in the cluster then equals that of a run in which the commit was never sent, and in that run the shard must serve. No check can tell the two apart.
 The only remedy is that each commit waits for a write on another host, and stops while that host is down. That is a synchronous standby, which exists. A counter-only
 variant on a neighbour's agent has the same round trip and flush, ties each shard's availability to a second host, and could only refuse the disk. It was not built.
+A flag in ZooKeeper that a clean stop clears needs no write for each commit, but a plain power loss leaves it set too, so every crash would need `accept-data-loss`. No variant brings the commit back: the snapshot has replaced its only copy.
 
 **Tests.** `HostCrashTest`, the two tests of `ShardRestartTest` that call `crashAgent`, `NodeIdentityTest.refusesOldDiskOfADegradedShardAfterACrashOfAllProcesses` and
 `WitnessAfterRemovalTest`. `HostCrashTest.refusesSnapshotOfAWholeHost` shows the impossible case.

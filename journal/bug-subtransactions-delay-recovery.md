@@ -1,11 +1,12 @@
-# A crash during a transaction with over 64 subtransactions stops writes for 11 to 18 s
+# A crash during a transaction with over 64 subtransactions stopped writes for 11 to 18 s
 
-Open. Known bug K30; [failover.md](failover.md) has the cause. Both nodes wait 5 to 7 s for their watchdogs before they recover offline. Nothing is lost.
+Known bug K30; [failover.md](failover.md) has the cause. Each node waited 5 to 7 s for its watchdog before it recovered offline. Nothing was lost.
 
-**Attempt.** A node without an upstream can get no more WAL, so its watchdog acted after seeing the startup process asleep for 1 s. The primary was then back after 3 s, but writes resumed after 11.0 s
-on a busy host. The guess that the standby would stream the primary's shutdown checkpoint was wrong: it stalled until its own watchdog acted, probably because a restarted node has no replication slot for it.
-The change was reverted. A shorter wait on the standby would rebuild it whenever its primary is slow to answer.
+**Fix.** The watchdog acts after three polls, 250 ms apart, in which replay sleeps and no WAL receiver survives. That covers a node without an upstream, and one whose upstream is down or rejects it.
+A receiver that is connecting to a slow primary survives, and keeps the limit of 5 s. Writes resumed after 3.8 s on a busy host.
 
-**Left to try.** Create the standbys' slots in the offline recovery. The election must then handle a standby that has another node's fork.
+**Failed attempt.** A short limit only for a node without an upstream gave 11.0 s. The guess that the standby would stream the primary's shutdown checkpoint was wrong: it stalled until its own watchdog acted.
 
-**Test.** `RepeatedFailoverTest.resumesWithinFiveSecondsOfACrashDuringManySubtransactions` is expected to fail.
+**Cost.** A standby that restarts in such a transaction is rebuilt if its primary is down for 1 s instead of 5 s. A starting node is polled more often.
+
+**Test.** `RepeatedFailoverTest.resumesWithinFiveSecondsOfACrashDuringManySubtransactions`, which now runs with the other time bounds.
