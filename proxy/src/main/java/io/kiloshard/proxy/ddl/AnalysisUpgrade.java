@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import java.time.Duration;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.Table;
@@ -12,6 +11,7 @@ import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.RoutineAnalyzer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.kiloshard.tests.lifecycle;
 
-import io.kiloshard.tests.harness.Sql;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -21,6 +20,7 @@ import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.EmptyCluster;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
