@@ -12,6 +12,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ChangeKind;

@@ -4,6 +4,7 @@ import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.cli.Main;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
@@ -12,6 +13,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
@@ -168,6 +170,20 @@ class RestoreTest {
             "--data-dir=" + directory.resolve("restored"));
 
     assertThat(restore.exitCode()).as(restore.toString()).isZero();
+  }
+
+  @Test
+  void restoreOmitsAParameterThatOnlyAnEarlierReleaseAccepted() throws Exception {
+    Path file = copyArchive("archive").resolve("cluster.json");
+    ObjectNode tree = Json.decode(Files.readAllBytes(file), ObjectNode.class);
+    tree.putObject("postgresql").put("full_page_writes", "off").put("work_mem", "8MB");
+    DurableFiles.writeAtomically(file, Json.encode(tree));
+
+    CommandResult restore = tryRestore(directory.resolve("archive"), "restored");
+
+    assertThat(restore.exitCode()).as(restore.toString()).isZero();
+    assertThat(ConfigFile.readConfig(directory.resolve("restored/cluster.yaml")).postgresql())
+        .containsOnlyKeys("work_mem");
   }
 
   @Test
