@@ -1,5 +1,7 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.sql.analysis.KeyKind;
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -40,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The text of an INSERT ... VALUES, from which parts and variants are rendered. Immutable. */
 public final class InsertText {
+  private static final Pattern RANDOM_UUID =
+      Pattern.compile("(?i)\\(*(\\w+\\.)?(gen_random_uuid|uuid_generate_v[147]|uuidv[47])\\(\\)+");
 
   private final String sql;
   private final Insert insert;
@@ -373,7 +377,9 @@ public final class InsertText {
    */
   public @Nullable RenumberedSql formatDiversionCheck(
       Collection<Integer> rowIndexes, Catalog catalog) {
-    if (WriteReach.readsInsertedKey(catalog, table)) {
+    boolean hasArbitraryKeys = rowIndexes.stream().allMatch(this::hasArbitraryKey);
+    if (WriteReach.readsInsertedKey(
+        catalog, table, trigger -> hasArbitraryKeys && hasNoLastingEffect(trigger))) {
       throw createDiversionError("a BEFORE INSERT trigger that reads the shard key");
     }
     var results = new StringJoiner(", ");
@@ -399,6 +405,28 @@ public final class InsertText {
             .renderSql();
   }
 
+  /** Tests whether the row's shard key and routing ID are generated IDs or random values. */
+  private boolean hasArbitraryKey(int rowIndex) {
+    return table.columns().stream()
+        .filter(column -> KeyKind.findForColumn(table, column.name()) != null)
+        .allMatch(
+            column -> {
+              String cell = findCell(rowIndex, column);
+              return cell == null ? column.isIdentity() : RANDOM_UUID.matcher(cell).matches();
+            });
+  }
+
+  /** Tests whether nothing that {@code trigger} computes for a conflicting row can be stored. */
+  private boolean hasNoLastingEffect(WriteRules.Trigger trigger) {
+    return trigger.access().reads().isEmpty()
+        && trigger.access().writes().isEmpty()
+        && findExcludedColumns().values().stream()
+            .flatMap(name -> table.findColumn(name).stream())
+            .flatMap(
+                column -> Stream.concat(Stream.of(column), KeyColumns.listInputs(table, column).stream()))
+            .noneMatch(column -> trigger.assignedColumns().contains(column.name()));
+  }
+
   private String formatCheckedValue(int rowIndex, Column column, Catalog catalog) {
     if (column.generation() == Column.Generation.COMPUTED) {
       return formatEvaluation(
@@ -406,7 +434,10 @@ public final class InsertText {
           KeyColumns.listInputs(table, column),
           input -> formatCheckedValue(rowIndex, input, catalog));
     }
-    String value = formatStoredValue(rowIndex, column, catalog);
+    // A diversion replaces the cells of the keys, so this is their only evaluation.
+    String keyCell = KeyColumns.dependsOnKey(table, column.name()) ? findCell(rowIndex, column) : null;
+    String value =
+        keyCell != null ? formatCast(keyCell, column) : formatStoredValue(rowIndex, column, catalog);
     if (value == null
         || requireNonNull(table.writeRules()).triggers().stream()
             .anyMatch(
@@ -425,16 +456,21 @@ public final class InsertText {
     return check.columns().stream().map(name -> table.findColumn(name).orElseThrow()).toList();
   }
 
-  /** Returns the column of each such reference in the suffix, or "" for a whole row. */
+  /** Returns those of {@link #findExcludedColumns} that a diversion changes. */
   private Map<Span, String> findExcludedKeys() {
+    Map<Span, String> references = findExcludedColumns();
+    references.values().removeIf(name -> !name.isEmpty() && !KeyColumns.dependsOnKey(table, name));
+    return references;
+  }
+
+  /** Returns the column of each use of {@code excluded} in the suffix, or "" for a whole row. */
+  private Map<Span, String> findExcludedColumns() {
     var references = new HashMap<Span, String>();
     for (var cursor = new TokenCursor(suffix); !cursor.isAtEnd(); cursor.next()) {
       if (cursor.peek().isIdentifier() && cursor.peek().value().equals("excluded")) {
         String name =
             cursor.peek(1).is(".") && cursor.peek(2).isIdentifier() ? cursor.peek(2).value() : "";
-        if (name.isEmpty() || KeyColumns.dependsOnKey(table, name)) {
-          references.put(new Span(cursor.peek().start(), cursor.peek(2).end()), name);
-        }
+        references.put(new Span(cursor.peek().start(), cursor.peek(2).end()), name);
       }
     }
     return references;

@@ -114,6 +114,6 @@ INSERT INTO members (id, email, realm) VALUES (308, 'User3', 'other') ON CONFLIC
 INSERT INTO members (id, email) VALUES (309, 'user4') ON CONFLICT (email) DO NOTHING
 INSERT INTO members (id, email) VALUES (310, repeat('x', 50)) ON CONFLICT DO NOTHING
 SELECT * FROM members ORDER BY id
-CREATE TABLE tickets (id int PRIMARY KEY, token text UNIQUE, number int GENERATED ALWAYS AS (id % 100) STORED UNIQUE) WITH (shard_key = 'id')
+CREATE TABLE tickets (id int PRIMARY KEY, code text UNIQUE, number int GENERATED ALWAYS AS (id % 100) STORED UNIQUE) WITH (shard_key = 'id')
 INSERT INTO tickets SELECT n, n FROM generate_series(1, 20) n
 REFUSED INSERT INTO tickets SELECT n + 100, n FROM generate_series(1, 20) n ON CONFLICT (number) DO NOTHING
