@@ -12,6 +12,7 @@ Found by model testers: `truncated_unique_key_always_gets_40001`, `reference_wri
 
 **Cost.** Such a parameter needs one more round trip when its statement is prepared. In a transaction that has written, the failed first attempt aborted the transaction, so `pg_typeof($1)` still got `42P18` there.
 That attempt now runs in a savepoint, which costs two round trips unless the plan is cached (`ConstrainedValuesTest.polymorphicArgumentHasItsDeclaredTypeAfterAWrite`).
+A model tester met the same cause as `42804` in bulk UPDATEs of an enum (`declared_type_lost_after_write`), and found that the `42809` of `($1).field` led to no second attempt (`parameterOfACompositeTypeHasItsFields`).
 
 **Limit.** The upsert can still succeed if a BEFORE trigger assigns the key or changes other rows of the table, or if an earlier row has the holder's shard key. The stored keys are unique either way.
 At first any trigger disabled the check (`OpenDifferencesTest.upsertRejectsAKeyThatALaterRowFrees`).

@@ -42,9 +42,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
 public final class ClientStatement {
-  /** Indeterminate type, type mismatch, undefined function and ambiguous function. */
+  /**
+   * Indeterminate or inconsistent type, type mismatch, undefined or ambiguous function, and a field
+   * of a type that has none.
+   */
   private static final Set<String> TYPE_RESOLUTION_ERRORS =
-      Set.of("42P18", "42804", "42883", "42725");
+      Set.of("42P18", "42P08", "42804", "42883", "42725", "42809");
 
   private final StatementText text;
   private final int[] declaredTypes;

@@ -75,7 +75,8 @@ final class KnownOids {
     if (!analysis.hasFeature(Analysis.Feature.WRITES_HOME)
         && !analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
         && !analysis.sql().toLowerCase(Locale.ROOT).contains("last_value")
-        && relations.stream().allMatch(source -> holdsDefinitions(source) || readsNamedSequenceColumns(source))) {
+        && relations.stream()
+            .allMatch(source -> holdsDefinitions(source) || readsNamedSequenceColumns(source))) {
       return DefinitionUse.EXCLUSIVE;
     }
     return returnsTypeOids || relations.stream().anyMatch(KnownOids::holdsDefinitions)

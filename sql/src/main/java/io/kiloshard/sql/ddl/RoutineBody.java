@@ -1,6 +1,5 @@
 package io.kiloshard.sql.ddl;
 
-import java.util.regex.MatchResult;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.syntax.Lexer;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,7 +110,8 @@ public final class RoutineBody {
   public boolean readsField(String column) {
     List<MatchResult> comparisons = COMPARISON_WITH_OLD.matcher(cursor.getSql()).results().toList();
     return IntStream.range(0, tokens.size())
-        .filter(index -> tokens.get(index).isIdentifier() && tokens.get(index).value().equals("new"))
+        .filter(
+            index -> tokens.get(index).isIdentifier() && tokens.get(index).value().equals("new"))
         .filter(
             index ->
                 comparisons.stream()

@@ -1,7 +1,5 @@
 package io.kiloshard.sql.plan;
 
-import io.kiloshard.sql.analysis.KeyKind;
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -16,6 +14,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.KeyColumns;
+import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.syntax.Expression;
@@ -36,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -423,7 +423,8 @@ public final class InsertText {
         && findExcludedColumns().values().stream()
             .flatMap(name -> table.findColumn(name).stream())
             .flatMap(
-                column -> Stream.concat(Stream.of(column), KeyColumns.listInputs(table, column).stream()))
+                column ->
+                    Stream.concat(Stream.of(column), KeyColumns.listInputs(table, column).stream()))
             .noneMatch(column -> trigger.assignedColumns().contains(column.name()));
   }
 
@@ -435,9 +436,12 @@ public final class InsertText {
           input -> formatCheckedValue(rowIndex, input, catalog));
     }
     // A diversion replaces the cells of the keys, so this is their only evaluation.
-    String keyCell = KeyColumns.dependsOnKey(table, column.name()) ? findCell(rowIndex, column) : null;
+    String keyCell =
+        KeyColumns.dependsOnKey(table, column.name()) ? findCell(rowIndex, column) : null;
     String value =
-        keyCell != null ? formatCast(keyCell, column) : formatStoredValue(rowIndex, column, catalog);
+        keyCell != null
+            ? formatCast(keyCell, column)
+            : formatStoredValue(rowIndex, column, catalog);
     if (value == null
         || requireNonNull(table.writeRules()).triggers().stream()
             .anyMatch(

@@ -74,9 +74,19 @@ class ConstrainedValuesTest {
     schema.executeOnBoth("BEGIN", "UPDATE items SET size = size");
     try {
       declaredTypeNeedsNoContext("SELECT pg_typeof(?)::text AS after_write");
+      declaredTypeNeedsNoContext(
+          "UPDATE items SET color = CASE id WHEN 1 THEN ? END WHERE id = 1 RETURNING color");
     } finally {
       schema.executeOnBoth("ROLLBACK");
     }
+  }
+
+  @Test
+  void parameterOfACompositeTypeHasItsFields() throws SQLException {
+    var item = new PGobject();
+    item.setType("items");
+    item.setValue("(1,2,red)");
+    assertThat(schema.assertSameRows("SELECT (?).size", item)).isNotEmpty();
   }
 
   @Test
