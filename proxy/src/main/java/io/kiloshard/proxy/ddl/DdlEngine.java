@@ -77,10 +77,10 @@ public final class DdlEngine {
       case DdlStatement.SchemaChange change -> changeSchema(context, change, List.of(change.sql()));
       case DdlStatement.Truncate(DdlStatement.SchemaChange change) ->
           changeSchema(context, change, List.of());
-      case DdlStatement.ConcurrentDrop(DdlStatement.SchemaChange drop, List<String> indexName) -> {
+      case DdlStatement.ConcurrentDrop drop -> {
         requireAutocommit(context, "DROP INDEX CONCURRENTLY");
-        yield refusePartitionedIndex(context, indexName)
-            .thenCompose(_ -> executeStatement(context, drop));
+        yield refusePartitionedIndex(context, drop.indexName())
+            .thenCompose(_ -> new IndexDropper(this, context, drop).dropIndex());
       }
       case DdlStatement.CommentWithPlacement comment -> applyPlacementComment(context, comment);
       case DdlStatement.Lock lock -> lockTables(context, lock);

@@ -4,21 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
 
 class DdlTest {
+  private static final String CONCURRENT_INDEX_JOURNAL =
+      "journal/bug-concurrent-index-blocks-writes.md";
+
   private static TestCluster cluster;
   private static Connection first;
   private static Connection second;
@@ -224,6 +233,94 @@ class DdlTest {
             queryEachShard(
                 "SELECT string_agg(indexname, ',') FROM pg_indexes WHERE tablename = 'indexed'"))
         .containsOnly("indexed_k_v_idx");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"dropped_plain, INDEX, false", "dropped_unique, UNIQUE INDEX, true"})
+  void concurrentDropBlocksNoWrite(String table, String kind, boolean isCancelled)
+      throws Exception {
+    checkConcurrentDrop(
+        table, "CREATE %s %s_index ON %2$s (k, v)".formatted(kind, table), isCancelled);
+  }
+
+  @Test
+  @ExpectedToFail(value = CONCURRENT_INDEX_JOURNAL, withExceptions = AssertionError.class)
+  void concurrentDropOfAGlobalKeyBlocksNoWrite() throws Exception {
+    checkConcurrentDrop(
+        "dropped_global", "CREATE UNIQUE INDEX dropped_global_index ON dropped_global (v)", false);
+  }
+
+  @Test
+  void concurrentDropKeepsAnIndexThatAConstraintNeeds() throws SQLException {
+    Sql.executeSql(
+        first,
+        "CREATE TABLE needed (k int PRIMARY KEY, v int) WITH (shard_key = 'k')",
+        "CREATE UNIQUE INDEX needed_index ON needed (k, v)",
+        "CREATE TABLE needing (k int, v int, FOREIGN KEY (k, v) REFERENCES needed (k, v)) WITH (shard_key = 'k')",
+        "DROP INDEX CONCURRENTLY IF EXISTS no_such_index");
+
+    Sql.assertSqlState("2BP01", first, "DROP INDEX CONCURRENTLY needed_pkey");
+    Sql.assertSqlState("2BP01", first, "DROP INDEX CONCURRENTLY needed_index");
+    Sql.assertSqlState("42704", first, "DROP INDEX CONCURRENTLY no_such_index");
+    Sql.assertSqlState("42809", first, "DROP INDEX CONCURRENTLY needed");
+  }
+
+  @Test
+  @ExpectedToFail(value = CONCURRENT_INDEX_JOURNAL, withExceptions = AssertionError.class)
+  void concurrentBuildOfAGlobalKeyBlocksNoWrite() throws Exception {
+    Sql.executeSql(
+        first,
+        "CREATE TABLE claimed (k int PRIMARY KEY, v int, n int) WITH (shard_key = 'k')",
+        "INSERT INTO claimed SELECT n, n FROM generate_series(1, 50000) n");
+    CompletableFuture<String> build =
+        startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON claimed (v)");
+    var outcomes = new HashSet<String>();
+    try (Connection writer = cluster.openConnection(0)) {
+      Sql.executeSql(writer, "SET lock_timeout = '50ms'");
+      while (!build.isDone()) {
+        outcomes.add(Sql.tryExecuteSql(writer, "UPDATE claimed SET n = 1 WHERE k = 1"));
+      }
+    }
+
+    assertThat(outcomes).doesNotContain("55P03");
+  }
+
+  /** Drops the index {@code table}_index beside an open transaction that has written the table. */
+  private static void checkConcurrentDrop(String table, String createSql, boolean isCancelled)
+      throws Exception {
+    Sql.executeSql(
+        first,
+        "CREATE TABLE %s (k int, v int) WITH (shard_key = 'k')".formatted(table),
+        "INSERT INTO %s VALUES (1, 1)".formatted(table),
+        createSql);
+    String insert = "INSERT INTO %s VALUES (1, 2)".formatted(table);
+    String writeOutcome;
+    CompletableFuture<String> drop;
+    try (Connection holder = cluster.openConnection(0);
+        Connection writer = cluster.openConnection(0)) {
+      Sql.executeSql(holder, "BEGIN", "UPDATE %s SET v = 3 WHERE k = 1".formatted(table));
+      drop = startStatement("DROP INDEX CONCURRENTLY %s_index".formatted(table));
+      Polling.waitUntil("the drop waits", cluster::hasLockWaiter);
+      Sql.executeSql(writer, "SET lock_timeout = '2s'");
+      writeOutcome = Sql.tryExecuteSql(writer, insert);
+      if (isCancelled) {
+        second.unwrap(PGConnection.class).cancelQuery();
+        drop.get();
+      }
+      Sql.executeSql(holder, "COMMIT");
+    }
+
+    assertThat(List.of(drop.get(), writeOutcome)).containsOnly("success");
+    Polling.waitUntil(
+        "no shard has an index of the table",
+        () ->
+            queryEachShard("SELECT 1 FROM pg_indexes WHERE tablename = '" + table + "'").isEmpty());
+    Sql.executeSql(first, insert, "CREATE INDEX %s_index ON %1$s (k)".formatted(table));
+  }
+
+  private static CompletableFuture<String> startStatement(String sql) {
+    return CompletableFuture.supplyAsync(
+        () -> Sql.tryExecuteSql(second, sql), Thread::startVirtualThread);
   }
 
   private static List<String> queryEachShard(String sql) throws SQLException {
