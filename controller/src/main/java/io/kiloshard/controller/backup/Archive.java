@@ -1,8 +1,10 @@
 package io.kiloshard.controller.backup;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigException;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
 import java.io.ByteArrayInputStream;
@@ -16,6 +18,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -76,14 +79,33 @@ public final class Archive {
     openForCluster(directory, config);
   }
 
-  /** Returns the cluster's configuration. Its secret only identifies the cluster. */
+  /**
+   * Returns the cluster's configuration, without the PostgreSQL parameters that only an earlier
+   * release accepted. Its secret only identifies the cluster.
+   */
   public ClusterConfig readConfig() throws IOException {
     Path file = directory.resolve(CONFIG_FILE_NAME);
     try {
-      return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterConfig.class);
+      ObjectNode tree = Json.MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class);
+      JsonNode parameters = tree.path("postgresql");
+      tree.putObject("postgresql");
+      ClusterConfig config = Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+      for (Map.Entry<String, JsonNode> parameter : parameters.properties()) {
+        config = addParameterIfValid(config, parameter.getKey(), parameter.getValue().asText());
+      }
+      return config;
     } catch (JsonProcessingException e) {
       // The parser's message can quote a password.
       throw new IOException(file + " is damaged");
+    }
+  }
+
+  private static ClusterConfig addParameterIfValid(
+      ClusterConfig config, String name, String value) {
+    try {
+      return config.withOverrides(Map.of(), Map.of(name, value));
+    } catch (ConfigException e) {
+      return config;
     }
   }
 
