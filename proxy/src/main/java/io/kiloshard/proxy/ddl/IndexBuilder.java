@@ -123,27 +123,15 @@ final class IndexBuilder {
         .thenApply(_ -> CREATED);
   }
 
-  /**
-   * Renews the build now, and then regularly until {@code buildEnd}. A failure is ignored, because
-   * a shard at bookkeeping version 3 lacks the function.
-   */
+  /** Renews the build now, and then regularly until {@code buildEnd}. */
   private CompletableFuture<?> renewBuild(
       int shardId, TableName buildName, CompletableFuture<Void> buildEnd) {
     if (buildEnd.isDone()) {
       return buildEnd;
     }
-    ShardCall call =
-        ShardCall.ofText(
-                Access.MAINTENANCE,
-                InternalCall.createSql("renew_index_build($1)"),
-                buildName.toSql())
-            .withWriteScope(WriteScope.EMPTY)
-            .withEffects(Effects.READS_SETTINGS);
-    return gateway
-        .createBackgroundGateway()
-        .executeOnShard(shardId, call)
-        .handle(
-            (_, _) ->
+    return HiddenIndexes.renewIndex(gateway, shardId, buildName)
+        .thenApply(
+            _ ->
                 CompletableFuture.runAsync(
                     () -> renewBuild(shardId, buildName, buildEnd),
                     CompletableFuture.delayedExecutor(
@@ -201,7 +189,7 @@ final class IndexBuilder {
             valid ->
                 CatalogAccess.readValue(valid).equals("t")
                     ? CompletableFuture.completedFuture(valid)
-                    : dropBuild(gateway, shardId, buildName)
+                    : HiddenIndexes.dropIndex(gateway, shardId, buildName)
                         .thenCompose(_ -> runBuild(shardId, buildSql)));
   }
 
@@ -246,23 +234,10 @@ final class IndexBuilder {
                 && (error.hasSqlState(SqlState.UNAVAILABLE)
                     || error.hasSqlState(SqlState.OUTCOME_UNKNOWN));
     List<Integer> shardIds = resumable ? List.of() : gateway.getCatalog().shardIds();
-    // The drop waits for the transactions that the build waited for, so it must outlast the
-    // statement's timeouts and its cancellation.
-    ShardGateway background =
-        gateway.createBackgroundGateway().withSettings(Map.of("lock_timeout", "0"));
     return Futures.discardValue(
-            Futures.mapConcurrently(shardIds, shardId -> dropBuild(background, shardId, buildName)))
+            Futures.mapConcurrently(shardIds, shardId -> HiddenIndexes.dropInBackground(gateway, shardId, buildName)))
         .completeOnTimeout(null, DISCARD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .handleAsync((_, _) -> null, gateway.getEventLoop());
-  }
-
-  private static CompletableFuture<Result> dropBuild(
-      ShardGateway gateway, int shardId, TableName buildName) {
-    return gateway.executeOnShard(
-        shardId,
-        ShardCall.ofText(
-                Access.MAINTENANCE, "DROP INDEX CONCURRENTLY IF EXISTS " + buildName.toSql())
-            .withWriteScope(WriteScope.EMPTY));
   }
 
   private String formatCreate(String nameClause, TableName table) {
