@@ -5,8 +5,6 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
-import io.kiloshard.core.shard.Effects;
-import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -235,7 +233,8 @@ final class IndexBuilder {
                     || error.hasSqlState(SqlState.OUTCOME_UNKNOWN));
     List<Integer> shardIds = resumable ? List.of() : gateway.getCatalog().shardIds();
     return Futures.discardValue(
-            Futures.mapConcurrently(shardIds, shardId -> HiddenIndexes.dropInBackground(gateway, shardId, buildName)))
+            Futures.mapConcurrently(
+                shardIds, shardId -> HiddenIndexes.dropInBackground(gateway, shardId, buildName)))
         .completeOnTimeout(null, DISCARD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .handleAsync((_, _) -> null, gateway.getEventLoop());
   }
