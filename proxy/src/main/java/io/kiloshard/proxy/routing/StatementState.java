@@ -92,9 +92,13 @@ final class StatementState {
     rejection.complete(null);
   }
 
-  /** Replaces a shard's cancellation error by the reason for which the proxy cancelled. */
+  /**
+   * Replaces a shard's cancellation error by the reason for which the proxy cancelled. A redirected
+   * part can follow the cancelled one on its backend, and then finds the transaction aborted.
+   */
   SqlException translateError(SqlException error) {
-    if (!error.hasSqlState(SqlState.QUERY_CANCELED)) {
+    if (!error.hasSqlState(SqlState.QUERY_CANCELED)
+        && !error.hasSqlState(SqlState.IN_FAILED_TRANSACTION)) {
       return error;
     }
     return cancellation != null
