@@ -31,3 +31,6 @@ Each restore sees exactly what it would see if it were the only one, so it must 
 
 Only the operator knows both clusters, and `first_id_server_number` states that knowledge. Two further cases could be narrowed, but are not: a restored cluster's
 archive does not list its original's directories, and an original reads the claims only of the directory in which it now archives.
+
+A model tester showed the same for a cluster that 593509b0 restored: 771 equal IDs in 8 s beside a new restore of its archive. That release left no record in the archive, and the restored cluster does not
+know the archive's path. Refusing every archive of that release would break its ordinary restore, so the changelog has an upgrade step instead.

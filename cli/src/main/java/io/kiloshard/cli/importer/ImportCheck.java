@@ -212,7 +212,6 @@ public final class ImportCheck {
 
   /** The cluster itself judges each statement, in a transaction that is rolled back. */
   private void checkSchema() throws SQLException {
-    long nextId = Queries.queryValue(target, Long.class, "SELECT kiloshard.next_id()");
     var failedNames = new HashSet<List<String>>();
     target.setAutoCommit(false);
     for (Entry entry :
@@ -237,15 +236,7 @@ public final class ImportCheck {
         }
       }
     }
-    for (Sequences.IdColumn column : Sequences.listGlobalIdColumns(target, plan)) {
-      if (hasRow(
-          "FROM %s WHERE %s >= %d"
-              .formatted(column.table().toSql(), SqlText.quoteIdentifier(column.name()), nextId))) {
-        problems.add(
-            "new global IDs could collide with column %s of %s, which has values above %d; give its sequence an option such as MAXVALUE, so that it keeps using the sequence"
-                .formatted(column.name(), column.table(), nextId));
-      }
-    }
+    problems.addAll(Sequences.listIdCollisions(rowReader, target, plan));
     target.rollback();
   }
 }

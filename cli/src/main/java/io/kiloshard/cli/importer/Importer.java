@@ -157,6 +157,7 @@ public final class Importer {
     applyPrivileges(plan, steps);
     try (var follower = new ChangeFollower(source, target, plan)) {
       verifyRows(plan, follower);
+      checkIds(plan);
       progress.reportPhase("Stopping the source's writes");
       for (int tryNumber = 1; ; tryNumber++) {
         reduceLag(follower);
@@ -185,6 +186,17 @@ public final class Importer {
             throw e;
           }
         }
+      }
+    }
+  }
+
+  /** It can scan tables, so it precedes the pause of the source's writes. */
+  private void checkIds(ImportPlan plan) throws SQLException {
+    try (Connection rowReader = source.openRowConnection();
+        Connection owner = target.openOwnerConnection()) {
+      List<String> problems = Sequences.listIdCollisions(rowReader, owner, plan);
+      if (!problems.isEmpty()) {
+        throw new IllegalStateException(String.join("\n", problems));
       }
     }
   }

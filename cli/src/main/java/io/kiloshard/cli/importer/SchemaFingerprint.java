@@ -27,6 +27,11 @@ record SchemaFingerprint(String digest) {
         UNION ALL SELECT concat_ws(' ', w.oid, w.xmin) FROM pg_rewrite w JOIN relations r ON r.oid = ev_class
         UNION ALL SELECT concat_ws(' ', t.oid, t.xmin) FROM pg_trigger t JOIN relations r ON r.oid = tgrelid WHERE tgname !~ '^%1$s'
         UNION ALL SELECT concat_ws(' ', p.oid, p.xmin) FROM pg_proc p JOIN schemas s ON s.oid = pronamespace
+        UNION ALL SELECT concat_ws(' ', seqrelid, q.xmin) FROM pg_sequence q JOIN relations r ON r.oid = seqrelid
+        UNION ALL SELECT concat_ws(' ', t.oid, t.xmin) FROM pg_type t JOIN schemas s ON s.oid = typnamespace WHERE typtype IN ('d', 'e', 'r')
+        UNION ALL SELECT concat_ws(' ', c.oid, conname) FROM pg_constraint c JOIN schemas s ON s.oid = connamespace WHERE contypid <> 0
+        UNION ALL SELECT concat_ws(' ', attrelid, attnum, a.xmin) FROM pg_attribute a
+                    JOIN pg_class c ON c.oid = attrelid AND relkind = 'c' JOIN schemas s ON s.oid = relnamespace
         UNION ALL SELECT concat_ws(' ', oid, enumlabel) FROM pg_enum
       ) parts (part)
       """

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.importer;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.agent.move.SequencePositions;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.TableName;
@@ -17,11 +18,30 @@ final class Sequences {
   private static final int MAX_CALLS_PER_STATEMENT = 500;
 
   /** A column that gets global IDs instead of the values of its sequence. */
-  record IdColumn(TableName table, String name) {}
+  private record IdColumn(TableName table, String name) {}
 
   private Sequences() {}
 
-  static List<IdColumn> listGlobalIdColumns(Connection target, ImportPlan plan)
+  /** Describes each global ID column with a value on the source that the cluster could issue. */
+  static List<String> listIdCollisions(Connection rowReader, Connection target, ImportPlan plan)
+      throws SQLException {
+    long nextId = Queries.queryValue(target, Long.class, "SELECT kiloshard.next_id()");
+    var problems = new ArrayList<String>();
+    for (IdColumn column : listGlobalIdColumns(target, plan)) {
+      if (Queries.queryValue(
+          rowReader,
+          Boolean.class,
+          "SELECT EXISTS (SELECT FROM %s WHERE %s >= %d)"
+              .formatted(column.table().toSql(), SqlText.quoteIdentifier(column.name()), nextId))) {
+        problems.add(
+            "new global IDs could collide with column %s of %s, which has values above %d; give its sequence an option such as MAXVALUE, so that it keeps using the sequence"
+                .formatted(column.name(), column.table(), nextId));
+      }
+    }
+    return problems;
+  }
+
+  private static List<IdColumn> listGlobalIdColumns(Connection target, ImportPlan plan)
       throws SQLException {
     Set<TableName> names =
         plan.tables().stream().map(SourceTable::rootName).collect(Collectors.toSet());

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.node;
 
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.controller.backup.RestoredState;
@@ -51,13 +52,12 @@ public final class ShardRestorer {
     RestorePoint.Position position = Objects.requireNonNull(point.shards().get(shard.id()));
     WalChain chain = archive.getChain(shard.id(), position.chainMillis());
     Path base = chain.getBaseDirectory(position.baseMillis());
-    PostgresInstallation.runToCompletion(
+    var verification =
         new ProcessBuilder(
-            installation.getProgram("pg_verifybackup").toString(),
-            "--no-parse-wal",
-            "--quiet",
-            base.toString()),
-        "");
+            installation.getProgram("pg_verifybackup").toString(), "--no-parse-wal", "--quiet");
+    Replication.SECRET_FILES.forEach(name -> verification.command().add("--ignore=" + name));
+    verification.command().add(base.toString());
+    PostgresInstallation.runToCompletion(verification, "");
     PostgresInstallation.runToCompletion(
         new ProcessBuilder("cp", "-R", base.toString(), directory.toString()), "");
     chain.restoreWal(position, directory.resolve("pg_wal"));

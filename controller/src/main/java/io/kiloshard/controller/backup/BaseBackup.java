@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
@@ -70,6 +71,9 @@ final class BaseBackup {
           DurableFiles.deleteTree(chain.directory().resolve(PARTIAL_PREFIX + millis));
         }
         runProcess(createProcess(config, server));
+        for (String name : Replication.SECRET_FILES) {
+          Files.deleteIfExists(directory.resolve(name));
+        }
       } finally {
         PERMITS.release();
       }

@@ -1,5 +1,6 @@
 package io.kiloshard.core.replication;
 
+import java.util.List;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -55,6 +56,11 @@ public final class Replication {
 
   /** In the data directory. PostgreSQL would log a password that is part of primary_conninfo. */
   public static final String PASSWORD_FILE = "replication.pgpass";
+
+  public static final String KEY_FILE = "server.key";
+
+  /** A node writes these at its start. An archive omits them, since they open the live cluster. */
+  public static final List<String> SECRET_FILES = List.of(PASSWORD_FILE, KEY_FILE);
 
   /** In the data directory. PostgreSQL's account may be unable to read the configured file. */
   public static final String CA_FILE = "replication-ca.crt";

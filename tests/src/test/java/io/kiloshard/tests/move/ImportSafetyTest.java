@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
@@ -187,6 +188,40 @@ class ImportSafetyTest {
     } finally {
       executeSql(target, "DROP TABLE buyers, events");
     }
+  }
+
+  @Test
+  void cutoverFailsAfterAChangeOfATypeOrSequenceWhileItWaits() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE parcels (id int PRIMARY KEY)",
+        "CREATE DOMAIN weight AS int; CREATE TYPE size AS (width int); CREATE SEQUENCE labels");
+    runImport("start");
+    var undoStatements =
+        Map.of(
+            "ALTER DOMAIN weight ADD CONSTRAINT positive CHECK (VALUE > 0)", "ALTER DOMAIN weight DROP CONSTRAINT positive",
+            "ALTER TYPE size RENAME ATTRIBUTE width TO height", "ALTER TYPE size RENAME ATTRIBUTE height TO width",
+            "ALTER SEQUENCE labels INCREMENT 2", "ALTER SEQUENCE labels INCREMENT 1");
+    for (Map.Entry<String, String> change : undoStatements.entrySet()) {
+      Future<CommandResult> cutover = startCutoverBehind("DELETE FROM parcels");
+      executeSql(source, change.getKey());
+      executeSql(application, "COMMIT");
+
+      assertThat(cutover.get().errorOutput()).as(change.getKey()).contains("changed during the cutover");
+      executeSql(source, change.getValue());
+    }
+  }
+
+  @Test
+  void cutoverFailsIfALateRowHasAFutureGlobalId() throws Exception {
+    executeSql(source, "CREATE TABLE receipts (id bigserial PRIMARY KEY)");
+    writePlacement("receipts: {shard_key: id}");
+    runImport("start");
+    executeSql(source, "INSERT INTO receipts VALUES (1::int8 << 62)");
+
+    assertThat(tryImport("cutover").errorOutput()).contains("new global IDs could collide");
+    executeSql(source, "DELETE FROM receipts");
+    runImport("cutover");
   }
 
   @Test
