@@ -179,7 +179,12 @@ final class ShardAddCommand implements Callable<Integer> {
     // An attached shard has no node in the file.
     status.shards().forEach(shard -> topology.reserveName(shard.name()));
     int standbyCount =
-        status.shards().stream().filter(shard -> shard.nodes().stream().anyMatch(name -> config.findNode(name).isPresent())).mapToInt(shard -> shard.nodes().size() - 1).min().orElse(0);
+        status.shards().stream()
+            .filter(
+                shard -> shard.nodes().stream().anyMatch(name -> config.findNode(name).isPresent()))
+            .mapToInt(shard -> shard.nodes().size() - 1)
+            .min()
+            .orElse(0);
     while (names.size() < shardCount) {
       names.add(topology.addShard(standbyCount, true));
     }

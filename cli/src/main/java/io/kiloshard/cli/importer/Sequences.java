@@ -1,8 +1,8 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.agent.move.SequencePositions;
 import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;

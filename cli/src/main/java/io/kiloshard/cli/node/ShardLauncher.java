@@ -4,13 +4,13 @@ import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 import static java.util.Objects.requireNonNull;
 
-import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.postgres.ShardLocales;
+import io.kiloshard.core.replication.Replication;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -96,7 +96,8 @@ public final class ShardLauncher {
       // PostgreSQL requires a key file that only its own account can read.
       copyPrivateFile(
           requireNonNull(config.tls().certificateFile()), directory.resolve("server.crt"));
-      copyPrivateFile(requireNonNull(config.tls().keyFile()), directory.resolve(Replication.KEY_FILE));
+      copyPrivateFile(
+          requireNonNull(config.tls().keyFile()), directory.resolve(Replication.KEY_FILE));
     }
     return installation.createProcess("postgres", directory);
   }

@@ -1,6 +1,5 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.core.replication.Replication;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.controller.backup.RestoredState;
@@ -10,6 +9,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.RestartRequest;
 import io.kiloshard.core.routing.ShardInfo;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.kiloshard.controller.backup;
 
-import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.Address;
 import java.io.BufferedReader;
 import java.io.IOException;

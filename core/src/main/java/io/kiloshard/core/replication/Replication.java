@@ -1,6 +1,5 @@
 package io.kiloshard.core.replication;
 
-import java.util.List;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -10,6 +9,7 @@ import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.ChangeBatch;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Pattern;

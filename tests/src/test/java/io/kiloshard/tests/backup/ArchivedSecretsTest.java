@@ -32,7 +32,10 @@ class ArchivedSecretsTest {
     }
     CommandResult result =
         CommandResult.executeCommand(
-            "backup", "restore", "--from=" + archive, "--data-dir=" + directory.resolve("restored"));
+            "backup",
+            "restore",
+            "--from=" + archive,
+            "--data-dir=" + directory.resolve("restored"));
     assertThat(result.exitCode()).as(result.toString()).isZero();
   }
 }

@@ -9,7 +9,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
@@ -24,6 +23,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -199,15 +199,19 @@ class ImportSafetyTest {
     runImport("start");
     var undoStatements =
         Map.of(
-            "ALTER DOMAIN weight ADD CONSTRAINT positive CHECK (VALUE > 0)", "ALTER DOMAIN weight DROP CONSTRAINT positive",
-            "ALTER TYPE size RENAME ATTRIBUTE width TO height", "ALTER TYPE size RENAME ATTRIBUTE height TO width",
+            "ALTER DOMAIN weight ADD CONSTRAINT positive CHECK (VALUE > 0)",
+                "ALTER DOMAIN weight DROP CONSTRAINT positive",
+            "ALTER TYPE size RENAME ATTRIBUTE width TO height",
+                "ALTER TYPE size RENAME ATTRIBUTE height TO width",
             "ALTER SEQUENCE labels INCREMENT 2", "ALTER SEQUENCE labels INCREMENT 1");
     for (Map.Entry<String, String> change : undoStatements.entrySet()) {
       Future<CommandResult> cutover = startCutoverBehind("DELETE FROM parcels");
       executeSql(source, change.getKey());
       executeSql(application, "COMMIT");
 
-      assertThat(cutover.get().errorOutput()).as(change.getKey()).contains("changed during the cutover");
+      assertThat(cutover.get().errorOutput())
+          .as(change.getKey())
+          .contains("changed during the cutover");
       executeSql(source, change.getValue());
     }
   }
