@@ -3,6 +3,7 @@ package io.kiloshard.controller.backup;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -70,6 +71,9 @@ final class BaseBackup {
           DurableFiles.deleteTree(chain.directory().resolve(PARTIAL_PREFIX + millis));
         }
         runProcess(createProcess(config, server));
+        for (String name : Replication.SECRET_FILES) {
+          Files.deleteIfExists(directory.resolve(name));
+        }
       } finally {
         PERMITS.release();
       }

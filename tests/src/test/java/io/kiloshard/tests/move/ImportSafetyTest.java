@@ -23,6 +23,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -187,6 +188,44 @@ class ImportSafetyTest {
     } finally {
       executeSql(target, "DROP TABLE buyers, events");
     }
+  }
+
+  @Test
+  void cutoverFailsAfterAChangeOfATypeOrSequenceWhileItWaits() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE parcels (id int PRIMARY KEY)",
+        "CREATE DOMAIN weight AS int; CREATE TYPE size AS (width int); CREATE SEQUENCE labels");
+    runImport("start");
+    var undoStatements =
+        Map.of(
+            "ALTER DOMAIN weight ADD CONSTRAINT positive CHECK (VALUE > 0)",
+                "ALTER DOMAIN weight DROP CONSTRAINT positive",
+            "ALTER TYPE size RENAME ATTRIBUTE width TO height",
+                "ALTER TYPE size RENAME ATTRIBUTE height TO width",
+            "ALTER SEQUENCE labels INCREMENT 2", "ALTER SEQUENCE labels INCREMENT 1");
+    for (Map.Entry<String, String> change : undoStatements.entrySet()) {
+      Future<CommandResult> cutover = startCutoverBehind("DELETE FROM parcels");
+      executeSql(source, change.getKey());
+      executeSql(application, "COMMIT");
+
+      assertThat(cutover.get().errorOutput())
+          .as(change.getKey())
+          .contains("changed during the cutover");
+      executeSql(source, change.getValue());
+    }
+  }
+
+  @Test
+  void cutoverFailsIfALateRowHasAFutureGlobalId() throws Exception {
+    executeSql(source, "CREATE TABLE receipts (id bigserial PRIMARY KEY)");
+    writePlacement("receipts: {shard_key: id}");
+    runImport("start");
+    executeSql(source, "INSERT INTO receipts VALUES (1::int8 << 62)");
+
+    assertThat(tryImport("cutover").errorOutput()).contains("new global IDs could collide");
+    executeSql(source, "DELETE FROM receipts");
+    runImport("cutover");
   }
 
   @Test
