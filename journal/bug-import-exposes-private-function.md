@@ -7,8 +7,8 @@
 **Cause.** The fix of [privileges](bug-import-drops-privileges.md) covered only routines with an explicit ACL, and every user of the cluster can use a new schema.
 
 **Fix.** The routines of a schema that PUBLIC cannot use get EXECUTE only for the users whose roles can use it. PostgreSQL needs no USAGE to call one from a default, constraint or view,
-so `check` names those uses instead of letting them fail after the cutover.
+so `check` names those uses instead of letting them fail after the cutover. The first version listed the kinds of caller, and a model tester found two more: a trigger's condition and a domain's default. It now follows `pg_depend` to every object that the user can reach.
 
 Revoking USAGE in the cluster would be closer to the source. But the proxy writes the names of types and functions into its own statements, which would then fail.
 
-**Test.** `ImportSafetyTest.exposesNoFunctionOfAPrivateSchema`.
+**Test.** `ImportSafetyTest.exposesNoFunctionOfAPrivateSchema` and `checkNamesAnIndirectCallOfAPrivateFunction`.

@@ -116,35 +116,48 @@ record SourcePrivileges(List<UserConfig> users) {
 
   /**
    * Every user of the cluster can use every schema, so it gets no EXECUTE in a schema that its role
-   * cannot use. A default, a constraint or a view that calls such a function would then fail.
+   * cannot use. Whatever calls such a function for that user, such as a default, would then fail.
    */
   List<String> listMissingSchemaPrivileges(Connection source, ImportPlan plan) throws SQLException {
     return Queries.queryColumn(
         source,
         String.class,
         """
-        WITH dependents AS (
-          SELECT p.oid, pronamespace, classid, objid FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-            JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = p.oid
+        WITH RECURSIVE edges (refclassid, refobjid, classid, objid) AS (
+          -- A trigger's own function needs no privilege, and a SECURITY DEFINER caller has its owner's.
+          SELECT refclassid, refobjid, classid, objid FROM pg_depend
+           WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
+             AND (classid, objid, refobjid) NOT IN (SELECT tableoid, oid, tgfoid FROM pg_trigger)
+             AND (classid, objid) NOT IN (SELECT tableoid, oid FROM pg_proc WHERE prosecdef)
+          UNION ALL SELECT tableoid, oid, 'pg_type'::regclass, contypid FROM pg_constraint WHERE contypid <> 0
+          UNION ALL SELECT tableoid, oid, 'pg_type'::regclass, reltype FROM pg_class WHERE relkind = 'c'
+        ), dependents (oid, pronamespace, classid, objid) AS (
+          SELECT p.oid, pronamespace, p.tableoid, p.oid FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
            WHERE format('FUNCTION %s.%s(%s)', nspname, proname, oidvectortypes(proargtypes)) = ANY (?::text[])
+          UNION
+          SELECT d.oid, pronamespace, e.classid, e.objid FROM dependents d JOIN edges e ON (refclassid, refobjid) = (d.classid, d.objid)
         ), relations (classid, objid, relation) AS (
           SELECT tableoid, oid, adrelid FROM pg_attrdef
           UNION ALL SELECT tableoid, oid, ev_class FROM pg_rewrite
           UNION ALL SELECT tableoid, oid, conrelid FROM pg_constraint
-          UNION ALL SELECT c.tableoid, c.oid, attrelid FROM pg_constraint c JOIN pg_attribute ON atttypid = contypid AND contypid <> 0
+          UNION ALL SELECT tableoid, oid, tgrelid FROM pg_trigger
           UNION ALL SELECT 'pg_class'::regclass, indexrelid, indrelid FROM pg_index
           UNION ALL SELECT tableoid, oid, oid FROM pg_class
         )
-        SELECT DISTINCT format('run GRANT USAGE ON SCHEMA %s TO %s on the source; the cluster needs that privilege for %s',
-                               d.pronamespace::regnamespace, coalesce(quote_ident(rolname), 'PUBLIC'), pg_describe_object(classid, objid, 0))
+        SELECT format('run GRANT USAGE ON SCHEMA %s TO %s on the source; the cluster needs that privilege for %s',
+                      d.pronamespace::regnamespace, coalesce(quote_ident(rolname), 'PUBLIC'), min(pg_describe_object(classid, objid, 0)))
           FROM dependents d LEFT JOIN relations USING (classid, objid) LEFT JOIN pg_class c ON c.oid = relation
-               LEFT JOIN pg_proc caller ON classid = 'pg_proc'::regclass AND caller.oid = objid AND NOT prosecdef,
+               LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (classid, objid)
+               LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (classid, objid)
+               LEFT JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid),
                unnest(?::text[]) users (name) LEFT JOIN pg_roles ON rolname = name,
                LATERAL (SELECT coalesce(rolname, 'public')) source (role)
          WHERE has_function_privilege(role, d.oid, 'EXECUTE') AND NOT has_schema_privilege(role, d.pronamespace, 'USAGE')
-           AND has_schema_privilege(role, coalesce(relnamespace, caller.pronamespace), 'USAGE')
-           AND coalesce(has_any_column_privilege(role, c.oid, 'SELECT, INSERT, UPDATE'), has_function_privilege(role, caller.oid, 'EXECUTE'))
-         ORDER BY 1
+           AND (classid = 'pg_cast'::regclass
+                OR has_schema_privilege(role, coalesce(relnamespace, p.pronamespace, oprnamespace, typnamespace), 'USAGE')
+                   AND coalesce(has_any_column_privilege(role, c.oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(role, c.oid, 'DELETE'),
+                                has_function_privilege(role, p.oid, 'EXECUTE'), true))
+         GROUP BY d.pronamespace, rolname ORDER BY 1
         """,
         plan.listLabels(),
         users.stream().map(UserConfig::name).toArray(String[]::new));

@@ -421,6 +421,26 @@ class ImportSafetyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TRIGGER t BEFORE UPDATE ON loans FOR EACH ROW WHEN (hidden.is_valid(NEW.id)) EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+        "CREATE DOMAIN hidden.flag AS bool DEFAULT hidden.is_valid(1); ALTER TABLE loans ADD flag hidden.flag",
+        "CREATE DOMAIN hidden.code AS int CHECK (hidden.is_valid(VALUE)); ALTER TABLE loans ADD codes hidden.code[]",
+        "CREATE OPERATOR hidden.@@ (RIGHTARG = int, FUNCTION = hidden.is_valid); ALTER TABLE loans ADD CHECK (OPERATOR(hidden.@@) id)"
+      })
+  void checkNamesAnIndirectCallOfAPrivateFunction(String use) throws Exception {
+    executeSql(
+        source,
+        "CREATE SCHEMA hidden; CREATE FUNCTION hidden.is_valid(int) RETURNS bool IMMUTABLE RETURN true",
+        "CREATE TABLE loans (id int PRIMARY KEY)",
+        use);
+    assertThat(tryImport("check").output()).doesNotContain("GRANT USAGE");
+    executeSql(source, "GRANT ALL ON loans TO PUBLIC");
+
+    assertThat(tryImport("check").output()).contains("GRANT USAGE ON SCHEMA hidden TO PUBLIC");
+  }
+
   @Test
   void keepsTheBackslashesOfASourceWithoutStandardStrings() throws Exception {
     executeSql(
