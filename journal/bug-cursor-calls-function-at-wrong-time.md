@@ -14,10 +14,13 @@ Found by a model tester: `held_cursor_sees_later_writes`, `cursor_function_misse
 A merge needs the next row of every shard, and a bounded query all rows, so those still read ahead. `CursorInputs` gives their fetch `0A000` after a change that their rows could have missed.
 A WITH HOLD cursor reports that at its FETCH, so that its transaction commits.
 
+At first every user's function counted as a reader of every setting. A model tester showed that this refused ordinary loops (`cursor_refused_after_set_local`) and
+exhausted the backends (`small_cursors_exhaust_backends`). The catalog now records each function's `SettingUse`; an earlier release's catalog counts as `ANY` until it is analyzed again.
+
 **Cost.** A cursor that fetches on demand pins a backend on each of its shards. DECLARE WITH HOLD takes as long as its query, as in PostgreSQL, and shares `proxy_spool_bytes` with stalled clients.
 The first kind of cursor gets `54000` beyond 32 MiB. A STABLE function avoids that.
 
-**Test.** `cursor-effects.sql`, `LargeResultTest.heldCursorBlocksNoOtherSession`.
+**Test.** `cursor-effects.sql`, `LargeResultTest.heldCursorBlocksNoOtherSession` and `smallCursorWithAnImmutableFunctionPinsNoBackend`.
 
 ## Limits
 

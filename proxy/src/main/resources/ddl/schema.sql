@@ -11,7 +11,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
   SELECT p.oid::int8, proname AS name, lanname = 'plpgsql' AS is_plpgsql,
          prorettype = 'pg_catalog.trigger'::regtype AS is_trigger, proretset AS returns_set,
          (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = pronamespace) AS schema,
-         prokind = 'a' AS is_aggregate, provolatile <> 'v' AS is_declared_stable,
+         prokind = 'a' AS is_aggregate, provolatile <> 'v' AS is_declared_stable, provolatile = 'i' AS is_declared_immutable,
          EXISTS (SELECT FROM pg_catalog.pg_type
                   WHERE oid = proargtypes[0] AND typtype IN ('c', 'd', 'p')) AS accepts_row,
          -- An aggregate is analyzed as a query that calls its support functions.

@@ -1,6 +1,7 @@
 package io.kiloshard.core.catalog;
 
 import io.kiloshard.core.error.SqlException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the argument that gives the bucket, for {@link Scope#BUCKET}
  * @param refusalReason why it could leave its bucket, for {@link Scope#REFUSED}
  * @param access null if it is unknown
+ * @param settingUse {@link SettingUse#ANY} if the release that stored the catalog did not record it
  */
 public record Routine(
     String name,
@@ -27,7 +29,24 @@ public record Routine(
     boolean acceptsRow,
     @Nullable Key key,
     @Nullable String refusalReason,
-    @Nullable TableAccess access) {
+    @Nullable TableAccess access,
+    SettingUse settingUse) {
+  public Routine {
+    settingUse = Objects.requireNonNullElse(settingUse, SettingUse.ANY);
+  }
+
+  /** The settings on which a function's result can depend, in ascending order. */
+  public enum SettingUse {
+    NONE,
+    /** Those that PostgreSQL applies by itself, such as the search path and the time zone. */
+    IMPLICIT,
+    ANY;
+
+    public SettingUse combineWith(SettingUse other) {
+      return compareTo(other) >= 0 ? this : other;
+    }
+  }
+
   /** The data that a function needs. */
   public enum Scope {
     /** Only reference tables, if any. */
@@ -44,7 +63,19 @@ public record Routine(
 
   public static Routine createRefused(String name, boolean acceptsRow, String reason) {
     return new Routine(
-        name, Scope.REFUSED, true, true, true, false, false, false, acceptsRow, null, reason, null);
+        name,
+        Scope.REFUSED,
+        true,
+        true,
+        true,
+        false,
+        false,
+        false,
+        acceptsRow,
+        null,
+        reason,
+        null,
+        SettingUse.ANY);
   }
 
   /** Creates the 0A000 error for a use of this function that its scope does not allow. */

@@ -108,14 +108,12 @@ final class CursorInputs {
             TableSet.of(routine.access() == null ? null : routine.access().reads()));
   }
 
-  /** The catalog does not record which settings the body of a function reads. */
   private boolean readsSetting(Analysis query, String name) {
-    boolean mayReadAnySetting =
-        query.hasFeature(Analysis.Feature.CALLS_ROUTINE) || text.mayReadProxySetting();
-    if (mayReadAnySetting
-        && (name.contains(".")
-            || KEYWORDS_BY_SETTING.containsKey(name)
-            || OutputSettings.isOutputSetting(name))) {
+    Routine.SettingUse use =
+        text.mayReadProxySetting() ? Routine.SettingUse.ANY : query.routineCalls().findSettingUse();
+    if (use == Routine.SettingUse.ANY && name.contains(".")
+        || use != Routine.SettingUse.NONE
+            && (KEYWORDS_BY_SETTING.containsKey(name) || OutputSettings.isOutputSetting(name))) {
       return true;
     }
     String sql = query.sql().toLowerCase(Locale.ROOT);

@@ -104,6 +104,13 @@ public final class RoutineCalls {
     return findCall(call -> call.routine.readsTables() && !call.routine.isDeclaredStable()) != null;
   }
 
+  /** Returns the settings on which any of the functions can depend. */
+  public Routine.SettingUse findSettingUse() {
+    return calls.stream()
+        .map(call -> call.routine.settingUse())
+        .reduce(Routine.SettingUse.NONE, Routine.SettingUse::combineWith);
+  }
+
   /** Tests whether a function writes or locks rows, or advances a sequence. */
   public boolean writesTables() {
     return findCall(call -> call.routine.writesTables()) != null;

@@ -6,6 +6,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.Routine.Scope;
+import io.kiloshard.core.catalog.Routine.SettingUse;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableAccess;
 import io.kiloshard.core.catalog.TypeOids;
@@ -146,7 +147,8 @@ public final class RoutineAnalyzer {
         acceptsRow,
         first.key(),
         null,
-        requireNonNull(first.access()).addAccess(requireNonNull(second.access())));
+        requireNonNull(first.access()).addAccess(requireNonNull(second.access())),
+        first.settingUse().combineWith(second.settingUse()));
   }
 
   private Routine analyzeFunction(RoutineDefinition definition) {
@@ -238,7 +240,11 @@ public final class RoutineAnalyzer {
         definition.acceptsRow(),
         reach.usesBucket ? key : null,
         null,
-        reach.access);
+        reach.access,
+        reach.settingUse.combineWith(
+            reach.usesHome && definition.source().contains("pg_settings")
+                ? SettingUse.ANY
+                : definition.isDeclaredImmutable() ? SettingUse.NONE : SettingUse.IMPLICIT));
   }
 
   private void addCall(RoutineDefinition caller, String name, RoutineStatements reach) {
@@ -255,6 +261,9 @@ public final class RoutineAnalyzer {
         Functions.isHomeWriterName(name)
             || Functions.isHomeReaderName(name) && !SHARD_INDEPENDENT.matcher(name).matches();
     reach.isVolatile |= Functions.isVolatileName(name);
+    if (name.equals("current_setting")) {
+      reach.settingUse = SettingUse.ANY;
+    }
     // An overload of the caller has the caller's name, and is combined with it anyway.
     if (definitionsByName.containsKey(name)
         && (caller.isTrigger() || !name.equals(caller.name()) || reach.usesBucket)) {
@@ -266,6 +275,7 @@ public final class RoutineAnalyzer {
       reach.readsTables |= callee.readsTables();
       reach.writesTables |= callee.writesTables();
       reach.isVolatile |= callee.isVolatile();
+      reach.settingUse = reach.settingUse.combineWith(callee.settingUse());
       reach.callsVolatileReader |= callee.readsTables() && !callee.isDeclaredStable();
       reach.access =
           reach.access.addAccess(Objects.requireNonNullElse(callee.access(), TableAccess.NONE));

@@ -19,6 +19,7 @@ public record RoutineDefinition(
     boolean isPlpgsql,
     boolean isTrigger,
     boolean isDeclaredStable,
+    boolean isDeclaredImmutable,
     boolean returnsSet,
     boolean isAggregate,
     boolean acceptsRow,

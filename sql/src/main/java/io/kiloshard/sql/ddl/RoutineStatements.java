@@ -2,6 +2,7 @@ package io.kiloshard.sql.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableAccess;
 import io.kiloshard.core.catalog.TableName;
@@ -70,6 +71,7 @@ final class RoutineStatements {
   boolean usesBucket;
   boolean isVolatile;
   boolean callsVolatileReader;
+  Routine.SettingUse settingUse = Routine.SettingUse.NONE;
   @Nullable String refusalReason;
 
   RoutineStatements(

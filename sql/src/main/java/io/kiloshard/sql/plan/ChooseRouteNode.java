@@ -7,7 +7,8 @@ package io.kiloshard.sql.plan;
  * @param hasRowSideEffects whether a query locks each row or advances a sequence for it, which
  *     rules out reading ahead
  * @param readsLatestRows whether a function of a query sees the writes between two fetches
- * @param readsSettings whether a query calls a function that can read any setting
+ * @param readsSettings whether a query calls {@code current_setting}, or a function that finds a
+ *     table through the search path
  */
 public record ChooseRouteNode(
     RouteNode route,

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
@@ -219,7 +220,9 @@ record NodePlanner(StatementPlanner planner) {
   }
 
   private static boolean readsSettings(Analysis analysis) {
-    return analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
+    Routine.SettingUse use = analysis.routineCalls().findSettingUse();
+    return use == Routine.SettingUse.ANY
+        || use == Routine.SettingUse.IMPLICIT && analysis.routineCalls().readsTables()
         || analysis.conversions().stream()
             .anyMatch(
                 conversion ->

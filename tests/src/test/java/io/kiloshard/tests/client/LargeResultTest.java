@@ -66,6 +66,23 @@ class LargeResultTest {
   }
 
   @Test
+  void smallCursorWithAnImmutableFunctionPinsNoBackend() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE FUNCTION format_large_note(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper($1)",
+          "BEGIN",
+          "DECLARE notes CURSOR FOR SELECT format_large_note(note) FROM large_notes WHERE id = 3");
+
+      assertThat(
+              CLUSTER.queryShards(
+                  "SELECT count(*) FROM pg_locks WHERE relation = 'large_notes'::regclass AND mode = 'AccessShareLock'"))
+          .containsOnly(List.of("0"));
+      executeSql(connection, "ROLLBACK", "DROP FUNCTION format_large_note");
+    }
+  }
+
+  @Test
   void insertIntoAListedTableReturnsItsWideRows() throws SQLException {
     String values =
         IntStream.range(0, 40)

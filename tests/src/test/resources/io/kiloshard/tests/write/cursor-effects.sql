@@ -80,7 +80,21 @@ INSERT INTO scales VALUES (1, 1)
 INSERT INTO readings SELECT s, n, '2020-01-02 03:04:05+00' FROM generate_series(1, 20) s, generate_series(1, 3) n
 CREATE FUNCTION get_search_path() RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN current_setting('search_path'); END $$
 CREATE FUNCTION get_factor() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT factor FROM scales); END $$
+CREATE FUNCTION format_sensor(int) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'sensor-' || $1::text
+CREATE FUNCTION double_number(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN 2 * $1; END $$
+CREATE FUNCTION get_unit() RETURNS text LANGUAGE sql IMMUTABLE RETURN current_setting('app.unit')
+CREATE FUNCTION format_unit() RETURNS text LANGUAGE sql IMMUTABLE RETURN upper(get_unit())
 SET app.unit = 'm'
+BEGIN
+DECLARE names CURSOR FOR SELECT format_sensor(sensor_id) FROM readings ORDER BY sensor_id
+DECLARE doubled CURSOR FOR SELECT double_number(sensor_id) FROM readings ORDER BY sensor_id
+DECLARE units CURSOR FOR SELECT format_unit() FROM readings ORDER BY sensor_id
+SET LOCAL app.unit = 'km'
+FETCH 1 doubled
+SET LOCAL search_path = script_cursor_effects, pg_catalog
+FETCH 1 names
+REFUSED FETCH 1 units
+ROLLBACK
 BEGIN
 DECLARE one_bucket CURSOR FOR SELECT get_search_path() FROM readings WHERE sensor_id = 1
 DECLARE all_buckets CURSOR FOR SELECT get_search_path(), current_setting('app.unit'), get_factor() FROM readings
