@@ -1,5 +1,6 @@
 package io.kiloshard.agent.replication;
 
+import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -36,7 +37,7 @@ public final class ReplicatedPrimary {
   public static void install(AgentContext agent) {
     agent
         .getControlMethods()
-        .registerMethod(Replication.PING_METHOD, Empty.class, request -> request)
+        .registerMethod(Replication.PING_METHOD, Empty.class, _ -> new Replication.AgentVersion(SchemaMigrator.VERSION))
         .registerMethod(
             Replication.ENABLE_LEASE_METHOD, Integer.class, id -> enableLease(agent.getShard(id)))
         .registerMethod(

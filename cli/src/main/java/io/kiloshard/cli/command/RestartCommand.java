@@ -1,5 +1,8 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.SqlException;
+import java.util.ArrayList;
 import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.ProcessIdentity;
@@ -145,11 +148,11 @@ final class RestartCommand implements Callable<Integer> {
       NodeConfig node,
       List<ClusterStatus.Shard> dependentShards)
       throws IOException, InterruptedException, SQLException {
-    List<ClusterStatus.Shard> replicatedShards =
-        dependentShards.stream().filter(shard -> shard.nodes().size() > 1).toList();
-    for (ClusterStatus.Shard shard : replicatedShards) {
-      ShardSwitchoverCommand.switchPrimary(
-          job, shard, null, /* force= */ false, /* isRestart= */ true);
+    var replicatedShards = new ArrayList<ClusterStatus.Shard>();
+    for (ClusterStatus.Shard shard : dependentShards) {
+      if (shard.nodes().size() > 1 && trySwitchPrimary(job, shard)) {
+        replicatedShards.add(shard);
+      }
     }
     if (node.role() != Role.SHARD || replicatedShards.isEmpty()) {
       if (node.role() == Role.SHARD && !dependentShards.isEmpty()) {
@@ -167,6 +170,21 @@ final class RestartCommand implements Callable<Integer> {
           /* isRestart= */ true);
     }
     waitForShards(job);
+  }
+
+  /** Returns false if the standbys' agents are not upgraded yet, and cannot open the shard. */
+  private static boolean trySwitchPrimary(AdminJob job, ClusterStatus.Shard shard)
+      throws IOException, InterruptedException {
+    try {
+      ShardSwitchoverCommand.switchPrimary(
+          job, shard, null, /* force= */ false, /* isRestart= */ true);
+      return true;
+    } catch (SqlException e) {
+      if (e.hasSqlState(SqlState.FEATURE_NOT_SUPPORTED)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private static void drainShard(ClusterConfig config, NodeConfig node, int shardId)

@@ -79,6 +79,7 @@ final class NodeSession implements AutoCloseable {
   private long lastEpoch;
   private String identity = "";
   private boolean stale;
+  private volatile int formatVersion;
   private boolean forked;
   private long replayLsn = -1;
   private long replayedSinceMillis;
@@ -121,7 +122,7 @@ final class NodeSession implements AutoCloseable {
       // No later primary can appear in the database of a promoted server.
       if (hasShardData && !history.contains(row.getLong("incarnation"))) {
         extendHistory();
-        stale = queryLong("SELECT stale::int FROM kiloshard.shard") == 1;
+        readShardRow();
       }
       Matcher applicationName =
           Replication.APPLICATION_NAME_OPTION.matcher(row.getString("upstream"));
@@ -156,6 +157,11 @@ final class NodeSession implements AutoCloseable {
     } catch (SQLException e) {
       throw closeAfterFailure(e);
     }
+  }
+
+  /** Returns 0 unless the server has the shard's data. Only a standby's value stays current. */
+  int getFormatVersion() {
+    return formatVersion;
   }
 
   long readLastWriter() {
@@ -294,6 +300,15 @@ final class NodeSession implements AutoCloseable {
     try (var statement = connection.createStatement();
         ResultSet row = statement.executeQuery("SELECT identity FROM kiloshard.shard")) {
       return row.next() ? row.getString(1) : "";
+    }
+  }
+
+  private void readShardRow() throws SQLException {
+    try (var statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("SELECT stale, format_version FROM kiloshard.shard")) {
+      row.next();
+      stale = row.getBoolean("stale");
+      formatVersion = row.getInt("format_version");
     }
   }
 

@@ -48,6 +48,9 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private long routingVersion = -1;
   private long metadataGeneration;
 
+  /** The highest version of the bookkeeping that a node has had. */
+  private int formatVersion;
+
   PostgresReplicaSet(
       ClusterConfig config,
       MetadataStore store,
@@ -189,6 +192,9 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
               executor.execute(
                   () -> probeUntilAllHaveAnswered(name, session, statuses, firstProbes)));
     }
+    for (NodeSession session : probedSessions.values()) {
+      formatVersion = Math.max(formatVersion, session.getFormatVersion());
+    }
     return statuses;
   }
 
@@ -205,12 +211,17 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
 
   @Override
   public boolean isAgentResponsive(String node) {
-    return agents.isResponsive(shard.getNode(node).agentAddress());
+    return agents.isResponsive(shard.getNode(node).agentAddress()) && !isAgentOutdated(node);
+  }
+
+  @Override
+  public boolean isAgentOutdated(String node) {
+    return agents.isOutdated(shard.getNode(node).agentAddress(), formatVersion);
   }
 
   @Override
   public boolean isAgentKnownToRun(String node) {
-    return agents.isKnownToRun(shard.getNode(node).agentAddress());
+    return agents.isKnownToRun(shard.getNode(node).agentAddress(), formatVersion);
   }
 
   @Override

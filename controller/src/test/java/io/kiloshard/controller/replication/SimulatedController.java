@@ -185,6 +185,11 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
+  public boolean isAgentOutdated(String node) {
+    return false;
+  }
+
+  @Override
   public void drainAgent(String node, boolean isRestart) {
     simulation.interleaveFaults();
   }

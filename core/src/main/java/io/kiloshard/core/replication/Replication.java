@@ -51,7 +51,21 @@ public final class Replication {
   /** As {@link #DRAIN_METHOD}, but session-level advisory locks do not make it fail. */
   public static final String RESTART_DRAIN_METHOD = "replication.drain_for_restart";
 
-  /** Agent method that does nothing. */
+  /**
+   * The reply to {@link #PING_METHOD}.
+   *
+   * @param formatVersion the newest version of a shard's bookkeeping that the agent can open
+   */
+  public record AgentVersion(int formatVersion) {
+    /** That of the last release whose reply is empty. */
+    private static final int UNREPORTED_VERSION = 3;
+
+    public AgentVersion {
+      formatVersion = Math.max(formatVersion, UNREPORTED_VERSION);
+    }
+  }
+
+  /** Agent method that returns its {@link AgentVersion}. */
   public static final String PING_METHOD = "replication.ping";
 
   /** In the data directory. PostgreSQL would log a password that is part of primary_conninfo. */
