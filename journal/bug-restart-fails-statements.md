@@ -28,3 +28,4 @@ ignore the notice, so the upgrade itself has the old limit.
 The connection errors of an earlier run therefore need no upgrade to occur: they are attempts to reach a restarting proxy. The other errors come from the old proxies, so the manual has steps for them.
 
 One new agent and proxy beside an old agent and proxy survived 12 kills of shards under 49,000 transfers, and 65,000 operations of `bench verify`, with no violation. The run did not count the `WITHDRAW` steps.
+With standbys, it found [another bug](bug-upgrade-promotes-old-agent.md).

@@ -48,7 +48,7 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private long routingVersion = -1;
   private long metadataGeneration;
 
-  /** The highest version of the bookkeeping that a node has had. */
+  /** The highest version of the bookkeeping in the last probe. */
   private int formatVersion;
 
   PostgresReplicaSet(
@@ -192,9 +192,8 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
               executor.execute(
                   () -> probeUntilAllHaveAnswered(name, session, statuses, firstProbes)));
     }
-    for (NodeSession session : probedSessions.values()) {
-      formatVersion = Math.max(formatVersion, session.getFormatVersion());
-    }
+    formatVersion =
+        probedSessions.values().stream().mapToInt(NodeSession::getFormatVersion).max().orElse(0);
     return statuses;
   }
 

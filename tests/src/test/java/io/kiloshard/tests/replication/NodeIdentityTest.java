@@ -322,6 +322,27 @@ class NodeIdentityTest {
     assertThat(readCounter()).isEqualTo(expected);
   }
 
+  /** The raised version makes this release's agents look like those of the previous one. */
+  @Test
+  void refusesSwitchoverToAnAgentThatCannotOpenTheShard() throws Exception {
+    String selectVersion = "SELECT format_version FROM kiloshard.shard";
+    try (Connection primary = cluster.openShardConnection(FIRST);
+        Connection standby = cluster.openShardConnection(SECOND)) {
+      long version = queryLong(primary, selectVersion);
+      executeSql(primary, "UPDATE kiloshard.shard SET format_version = " + (version + 1));
+      try {
+        waitUntil("the standby has the version", () -> queryLong(standby, selectVersion) > version);
+
+        assertThat(cluster.tryCommand("shard", "switchover", FIRST).errorOutput())
+            .contains("the agent of " + SECOND + " cannot open the migrated shard");
+        incrementCounter();
+      } finally {
+        executeSql(primary, "UPDATE kiloshard.shard SET format_version = " + version);
+      }
+      waitUntil("the standby has the version", () -> queryLong(standby, selectVersion) == version);
+    }
+  }
+
   @Test
   void switchoverWaitsForTheAgentOfItsTarget() throws Exception {
     String agentName = cluster.getConfig().getNode(SECOND).agent();
