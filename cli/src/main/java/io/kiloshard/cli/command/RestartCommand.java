@@ -1,8 +1,5 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.error.SqlException;
-import java.util.ArrayList;
 import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.ProcessIdentity;
@@ -10,6 +7,8 @@ import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.Address;
@@ -22,6 +21,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;

@@ -38,7 +38,11 @@ final class AgentMonitor {
       unansweredCounts.merge(agent, 1, Integer::sum);
       client
           .callAsync(
-              agent.toSocketAddress(), Replication.PING_METHOD, new Empty(), Replication.AgentVersion.class, timeout)
+              agent.toSocketAddress(),
+              Replication.PING_METHOD,
+              new Empty(),
+              Replication.AgentVersion.class,
+              timeout)
           .whenComplete(
               (version, failure) -> {
                 if (failure != null) {

@@ -305,7 +305,8 @@ final class NodeSession implements AutoCloseable {
 
   private void readShardRow() throws SQLException {
     try (var statement = connection.createStatement();
-        ResultSet row = statement.executeQuery("SELECT stale, format_version FROM kiloshard.shard")) {
+        ResultSet row =
+            statement.executeQuery("SELECT stale, format_version FROM kiloshard.shard")) {
       row.next();
       stale = row.getBoolean("stale");
       formatVersion = row.getInt("format_version");
