@@ -15,3 +15,6 @@ directory, because the `cp` and `postgres` of a killed one continue. For a damag
 **Test.** `RestoreTest.killedRestoreStartsNoNodeAndCanBeRepeated` and `damagedLastPointPreventsNoEarlierRestore`.
 
 **Attempts and costs.** Of two concurrent restores that choose the same numbers, one or both are now refused at the end instead of the start.
+
+**Prune.** A killed `backup prune` never deleted a removed shard's files, because it had already deleted the only points that name the shard. It now deletes those
+files first (`interruptedPruneStillDeletesARemovedShard`).

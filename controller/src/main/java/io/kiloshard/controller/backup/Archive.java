@@ -207,15 +207,17 @@ public final class Archive {
     RestorePoint oldest = readPoint(timeMillis);
     // A point also lacks the shards that are joining, whose files later points need.
     var removedShardIds = new TreeSet<Integer>();
-    for (long pointMillis : listPoints().headSet(timeMillis)) {
-      removedShardIds.addAll(listShardIds(pointMillis));
-      Files.delete(getPointFile(pointMillis));
-    }
-    DurableFiles.syncPath(getPointDirectory());
+    Set<Long> oldPoints = listPoints().headSet(timeMillis);
+    oldPoints.forEach(pointMillis -> removedShardIds.addAll(listShardIds(pointMillis)));
     removedShardIds.removeAll(oldest.shards().keySet());
+    // Only the old points name these shards, so a repeated call needs them until this has ended.
     for (int shardId : removedShardIds) {
       DurableFiles.deleteTree(getShardDirectory(shardId));
     }
+    for (long pointMillis : oldPoints) {
+      Files.delete(getPointFile(pointMillis));
+    }
+    DurableFiles.syncPath(getPointDirectory());
     for (var entry : oldest.shards().entrySet()) {
       int shardId = entry.getKey();
       RestorePoint.Position position = entry.getValue();

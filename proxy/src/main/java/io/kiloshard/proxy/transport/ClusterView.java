@@ -14,6 +14,7 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +39,10 @@ public final class ClusterView {
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
   private final int agentLoopCount;
+
+  /** The shards that some event loop has seen unavailable for longer than a restart takes. */
+  final Set<Integer> stoppedShardIds = ConcurrentHashMap.newKeySet();
+
   final int proxyLoopCount;
   final int outageWaitPercent;
   final LongAdder pageFallbackCount = new LongAdder();

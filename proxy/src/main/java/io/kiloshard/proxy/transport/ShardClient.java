@@ -116,7 +116,10 @@ public final class ShardClient implements ShardTransport {
   @Override
   public boolean mayBeRestarting(int shardId) {
     Endpoint endpoint = findEndpoint(shardId);
-    return endpoint != null && endpoint.getOutageNanos() < endpoint.getExpectedOutageNanos();
+    if (endpoint != null && endpoint.getOutageNanos() >= endpoint.getExpectedOutageNanos()) {
+      view.stoppedShardIds.add(shardId);
+    }
+    return endpoint != null && !view.stoppedShardIds.contains(shardId);
   }
 
   public ClusterView getView() {
@@ -410,6 +413,9 @@ public final class ShardClient implements ShardTransport {
     private ShardReply recordReply(int usedIndex, ShardReply reply) {
       if (reply instanceof ShardReply.Completed completed) {
         unavailable = false;
+        if (!view.stoppedShardIds.isEmpty()) {
+          view.stoppedShardIds.remove(shard.id());
+        }
         lastCompletionNanos = agents.size() > 1 ? System.nanoTime() : 0;
         servingAgentIndex = usedIndex;
         if (agents.get(usedIndex).equals(primaryAgent)) {

@@ -94,6 +94,33 @@ class ShardClientTest {
   }
 
   @Test
+  void eventLoopsShareThatAShardHasOutlastedARestart() throws Exception {
+    try (RpcServer agent = startServer(ShardClientTest::createRefusingHandler)) {
+      var view =
+          new ClusterView(
+              ClusterConfig.createLocal(
+                  CLUSTER_SECRET,
+                  Path.of("."),
+                  List.of(),
+                  List.of(
+                      createAgent("agent-0", agent),
+                      NodeConfig.createShard("shard-0", HOST, 1, "agent-0", null))));
+      var first = new ShardClient(loop, view, SECURITY);
+      assertThat(mayBeRestarting(first)).isTrue();
+
+      waitUntil("the first client stops waiting", () -> !mayBeRestarting(first));
+
+      assertThat(mayBeRestarting(new ShardClient(loop, view, SECURITY))).isFalse();
+    }
+  }
+
+  private boolean mayBeRestarting(ShardClient client) throws Exception {
+    return loop.submit(() -> client.sendRequest(REQUEST).thenApply(_ -> client.mayBeRestarting(0)))
+        .get()
+        .get();
+  }
+
+  @Test
   void pagesOfABusyListingQueueInTheProxy() throws Exception {
     var view =
         new ClusterView(

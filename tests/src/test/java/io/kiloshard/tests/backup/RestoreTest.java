@@ -28,8 +28,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.FutureTask;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,6 +186,40 @@ class RestoreTest {
     assertThat(restore.exitCode()).as(restore.toString()).isZero();
     assertThat(ConfigFile.readConfig(directory.resolve("restored/cluster.yaml")).postgresql())
         .containsOnlyKeys("work_mem");
+  }
+
+  @Test
+  void interruptedPruneStillDeletesARemovedShard() throws Exception {
+    Path archive = copyArchive("archive");
+    long firstMillis = listPoints(archive).first();
+    RestorePoint point = Archive.open(archive).readPoint(firstMillis);
+    // An earlier point has a shard 7.
+    try (var output =
+        new GZIPOutputStream(Files.newOutputStream(archive.resolve("points/point-1")))) {
+      output.write(
+          Json.encode(
+              new RestorePoint(
+                  1,
+                  "old",
+                  1,
+                  point.routing(),
+                  point.plan(),
+                  0,
+                  Map.of(7, point.shards().get(0)))));
+    }
+    Files.createDirectories(archive.resolve("shards/7/1"));
+    // The first run fails here, after it has deleted that point.
+    Path obstacle = Files.createDirectories(archive.resolve("points/point-2/obstacle"));
+    String[] arguments = {
+      "backup", "prune", "--from=" + archive, "--before=" + Instant.ofEpochMilli(firstMillis)
+    };
+    assertThat(CommandResult.executeCommand(arguments).exitCode()).isNotZero();
+    Files.delete(obstacle);
+
+    assertThat(CommandResult.executeCommand(arguments).exitCode()).isZero();
+
+    assertThat(archive.resolve("shards/7")).doesNotExist();
+    assertThat(listPoints(archive).first()).isEqualTo(firstMillis);
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.util.PGobject;
 
 /** Each test adds shard-1 to a cluster of one shard, and removes it. */
@@ -332,6 +333,30 @@ class InterruptedMembershipTest {
           .containsExactly(List.of("7", Long.toString(lastValue + 1), "10"));
     } finally {
       Sql.executeSql(connection, "DROP SCHEMA counters CASCADE");
+      cluster.runCommand("shard", "remove", "shard-1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-row-text-exceeds-limit.md",
+      withExceptions = AssertionError.class)
+  void movesARowWhoseTextExceedsOneGigabyte() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE videos (id int PRIMARY KEY, content bytea COMPRESSION lz4)",
+        "INSERT INTO videos SELECT 1, repeat(repeat('a', 1000), size)::bytea FROM generate_series(540000, 540000) size");
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    var move = startCommand("bucket", "move", "0", "--to", "shard-1");
+    try {
+      Polling.waitUntil(
+          "the move ends or fails",
+          () -> move.isDone() || cluster.getStatus().toString().contains("invalid memory alloc"));
+
+      assertThat(move).isDone();
+    } finally {
+      Sql.executeSql(connection, "DROP TABLE videos");
+      move.join();
       cluster.runCommand("shard", "remove", "shard-1");
     }
   }
