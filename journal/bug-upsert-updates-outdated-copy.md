@@ -12,6 +12,7 @@ registers the updated buckets as written. It then gives `40001` if one of those 
 
 **Test.** `SchemaChangeDuringMoveTest.resolvesNoConflictOfAnUnknownKeyAgainstACopy`.
 
-**Attempts and costs.** Such a statement takes two more round trips, and up to four after a conflict. With an unknown shard key, or a second global key with a known value,
-they go to all shards. A conflict with an owned row can get `40001` too while its shard has copies, because a skipped row returns nothing that would tell the two apart.
+**Attempts and costs.** Such a statement takes two more round trips, and up to four after a conflict. The first version asked all shards if the shard key was
+generated or another key was known, and counted every skipped row. A model tester showed that this failed ordinary DO NOTHING beside a random token (`do_nothing_depends_on_all_shards`).
+A row whose known key has a holder now needs no check, and a generated shard key gets the guard only in a repetition after a conflict. A conflict with an owned row can get `40001` too while its shard has copies, because a skipped row returns nothing that would tell the two apart.
 Returning the updated row's `ctid` to its owner was rejected: an AFTER trigger can change it.

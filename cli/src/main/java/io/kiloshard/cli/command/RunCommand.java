@@ -65,7 +65,7 @@ final class RunCommand implements Callable<Integer> {
       options.getOutput().println(node.role());
       return ExitCode.OK;
     }
-    RestoreStaging.checkComplete(Path.of(config.dataDirectory()));
+    RestoreStaging.checkComplete(Path.of(config.dataDirectory()), config);
     if (node.role() == Role.SHARD) {
       return runPostgres(node);
     }

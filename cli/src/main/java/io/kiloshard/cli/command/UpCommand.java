@@ -87,10 +87,12 @@ final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    RestoreStaging.checkComplete(
-        options.configFile == null
-            ? options.dataDirectory
-            : Path.of(options.readConfig().dataDirectory()));
+    if (Files.exists(options.getConfigFile())) {
+      ClusterConfig stored = options.readConfig();
+      RestoreStaging.checkComplete(Path.of(stored.dataDirectory()), stored);
+    } else if (options.configFile == null) {
+      RestoreStaging.checkComplete(options.dataDirectory, null);
+    }
     if (options.configFile == null && Files.notExists(options.getConfigFile())) {
       createConfig();
     } else if (options.hasOption("--port") && isRestoredAndUnstarted()) {

@@ -16,7 +16,6 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.id.IdServer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -30,7 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Restores the nodes of this host from an archive. It starts none of them. */
@@ -100,14 +98,7 @@ public final class ClusterRestorer {
     checkConfig(config);
     List<NodeConfig> nodes =
         config.nodes().stream().filter(node -> NodeProbe.isLocalHost(node.host())).toList();
-    // With other hosts, their restores may rely on the claims.
-    Path temporaryDirectory =
-        staging.begin(
-            Stream.concat(
-                    nodes.stream().map(NodeConfig::name),
-                    Stream.ofNullable(newConfigFile).map(file -> file.getFileName().toString()))
-                .toList(),
-            nodes.equals(config.nodes()) ? config : null);
+    Path temporaryDirectory = staging.begin(config, nodes, newConfigFile);
     // Without numbers, this only finds an archive that is read-only.
     addClaims(config, List.of());
     checkIdNumbers(config);
@@ -120,13 +111,15 @@ public final class ClusterRestorer {
     long idCeilingMillis = computeIdCeilingMillis();
     for (NodeConfig node : nodes) {
       if (node.role() == Role.CONTROLLER) {
+        staging.installDirectory(temporaryDirectory, node.name());
         RestoredState.writePoint(config, node.name(), point);
       } else if (node.role() == Role.ID_SERVER) {
+        staging.installDirectory(temporaryDirectory, node.name());
         IdServer.reserveIdsBelow(config.getNodeDirectory(node.name()), idCeilingMillis);
       }
     }
     for (ShardInfo shard : shards) {
-      Files.move(temporaryDirectory.resolve(shard.name()), config.getNodeDirectory(shard.name()));
+      staging.installDirectory(temporaryDirectory, shard.name());
     }
     // Several locales remain from an interrupted 'locale set', which the configured one resumes.
     ClusterConfig restored =

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kiloshard.controller.backup.IdNumberClaims;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
 import java.io.IOException;
@@ -13,24 +14,31 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a restore into one data directory all-or-nothing. Until it commits, a record lists what it
- * creates. No node starts while that record exists, and the next restore undoes what it lists.
+ * Makes a restore into one data directory all-or-nothing. Until it commits, a record names the new
+ * cluster, whose nodes do not start. The next restore deletes only what provably belongs to that
+ * cluster, since the operator may have put other files there.
  */
 public final class RestoreStaging implements AutoCloseable {
   public static final String DIRECTORY_NAME = ".restore";
 
   /**
-   * What an uncommitted restore can have created.
+   * An uncommitted restore.
    *
-   * @param fileNames in the data directory
-   * @param claimant whose claims of ID numbers no other host relies on
+   * @param markerName the file that each of its node directories contains
+   * @param configFileName null unless it stores {@code config} in the data directory
+   * @param ownsClaims whether no other host relies on its claims of ID numbers
    */
-  private record Pending(List<String> fileNames, @Nullable ClusterConfig claimant) {}
+  private record Pending(
+      ClusterConfig config,
+      String markerName,
+      @Nullable String configFileName,
+      boolean ownsClaims) {}
 
   private final Path root;
   private final IdNumberClaims claims;
@@ -59,33 +67,54 @@ public final class RestoreStaging implements AutoCloseable {
     }
   }
 
-  /** Throws if a restore into {@code root} is running or was interrupted. */
-  public static void checkComplete(Path root) throws IOException {
-    if (Files.exists(getRecordFile(root))) {
+  /**
+   * Throws if a restore of {@code config} into {@code root} is running or was interrupted. Null
+   * stands for a cluster that would be created there.
+   */
+  public static void checkComplete(Path root, @Nullable ClusterConfig config) throws IOException {
+    Pending pending = readRecord(root);
+    if (pending != null && (config == null || config.secret().equals(pending.config().secret()))) {
       throw new IOException(
           "the restore into " + root + " is incomplete; repeat 'kiloshard backup restore'");
     }
   }
 
-  /** Records {@code fileNames}, which must not exist yet. Returns an empty temporary directory. */
-  Path begin(List<String> fileNames, @Nullable ClusterConfig claimant) throws IOException {
-    for (String name : fileNames) {
-      if (Files.exists(root.resolve(name))) {
-        throw new IOException(root.resolve(name) + " already exists");
+  /** Returns an empty directory in which to prepare the directories of {@code localNodes}. */
+  Path begin(ClusterConfig config, List<NodeConfig> localNodes, @Nullable Path newConfigFile)
+      throws IOException {
+    for (NodeConfig node : localNodes) {
+      if (Files.exists(root.resolve(node.name()))) {
+        throw new IOException(root.resolve(node.name()) + " already exists");
       }
     }
+    String markerName = DIRECTORY_NAME + "-" + UUID.randomUUID();
     DurableFiles.writeAtomically(
-        getRecordFile(root), Json.encode(new Pending(fileNames, claimant)));
+        getRecordFile(root),
+        Json.encode(
+            new Pending(
+                config,
+                markerName,
+                newConfigFile == null ? null : newConfigFile.getFileName().toString(),
+                localNodes.equals(config.nodes()))));
     DurableFiles.syncPath(root);
     // The child processes of a killed restore can still write to their directory.
-    return Files.createDirectory(
-        root.resolve(DIRECTORY_NAME).resolve(UUID.randomUUID().toString()));
+    return Files.createDirectory(root.resolve(DIRECTORY_NAME).resolve(markerName));
+  }
+
+  /** Moves {@code nodeName} from the result of {@link #begin} to its place, or creates it empty. */
+  void installDirectory(Path temporaryDirectory, String nodeName) throws IOException {
+    Path directory = Files.createDirectories(temporaryDirectory.resolve(nodeName));
+    Files.createFile(directory.resolve(temporaryDirectory.getFileName()));
+    DurableFiles.syncPath(directory);
+    Files.move(directory, root.resolve(nodeName));
   }
 
   void commit() throws IOException {
-    DurableFiles.syncPath(root);
-    Files.delete(getRecordFile(root));
-    DurableFiles.syncPath(root.resolve(DIRECTORY_NAME));
+    Pending pending = Objects.requireNonNull(readRecord(root));
+    deleteRecord();
+    for (Path directory : listMarkedDirectories(pending)) {
+      Files.delete(directory.resolve(pending.markerName()));
+    }
   }
 
   @Override
@@ -97,21 +126,49 @@ public final class RestoreStaging implements AutoCloseable {
   }
 
   private void rollBack() throws IOException {
-    if (Files.exists(getRecordFile(root))) {
-      Pending pending = Json.decode(Files.readAllBytes(getRecordFile(root)), Pending.class);
-      for (String name : pending.fileNames()) {
-        DurableFiles.deleteTree(root.resolve(name));
+    Pending pending = readRecord(root);
+    if (pending != null) {
+      for (Path directory : listMarkedDirectories(pending)) {
+        // The rename is atomic, whereas an interrupted deletion could lose the marker first.
+        Files.move(directory, root.resolve(DIRECTORY_NAME).resolve(UUID.randomUUID().toString()));
       }
-      if (pending.claimant() != null) {
-        claims.removeClaims(pending.claimant());
+      if (pending.configFileName() != null) {
+        deleteIfContains(root.resolve(pending.configFileName()), pending.config().secret());
       }
-      commit();
+      if (pending.ownsClaims()) {
+        claims.removeClaims(pending.config());
+      }
+      deleteRecord();
     }
     try (Stream<Path> files = Files.list(root.resolve(DIRECTORY_NAME))) {
       for (Path directory : files.filter(Files::isDirectory).toList()) {
         DurableFiles.deleteTree(directory);
       }
     }
+  }
+
+  private List<Path> listMarkedDirectories(Pending pending) {
+    return pending.config().nodes().stream()
+        .map(node -> root.resolve(node.name()))
+        .filter(directory -> Files.exists(directory.resolve(pending.markerName())))
+        .toList();
+  }
+
+  private static void deleteIfContains(Path file, String text) throws IOException {
+    if (Files.exists(file) && Files.readString(file).contains(text)) {
+      Files.delete(file);
+    }
+  }
+
+  private void deleteRecord() throws IOException {
+    DurableFiles.syncPath(root);
+    Files.delete(getRecordFile(root));
+    DurableFiles.syncPath(root.resolve(DIRECTORY_NAME));
+  }
+
+  private static @Nullable Pending readRecord(Path root) throws IOException {
+    Path file = getRecordFile(root);
+    return Files.exists(file) ? Json.decode(Files.readAllBytes(file), Pending.class) : null;
   }
 
   private static boolean tryLock(FileChannel channel) throws IOException {

@@ -402,8 +402,12 @@ final class CatalogBuilder {
         for (GlobalUniqueKey oldGlobal : previous.table().globalUniqueKeys()) {
           if ((old.oid() == key.oid() || isReplacement(old, key, relation))
               && oldGlobal.name().equals(old.name())) {
+            // A statement on the table itself can change the key's values without a rewrite.
             boolean isRebuilt =
-                old.hasSameDefinition(key) && previous.relation().fileNode() == relation.fileNode();
+                old.hasSameDefinition(key)
+                    && relation.oid() != after.targetOid()
+                    && previous.relation().attributes().equals(relation.attributes())
+                    && previous.relation().fileNode() == relation.fileNode();
             if (old.oid() == key.oid() ? !UniqueKeyRules.keepsClaims(old, key) : !isRebuilt) {
               outdatedClaims.add(oldGlobal.claims());
             }

@@ -151,6 +151,16 @@ class RestoreTest {
 
     // With an invalid port, a command that overlooks the restore starts nothing either.
     String upError = CommandResult.executeCommand("up", dataOption, "--port=1").errorOutput();
+    // The operator puts the original's files back, and later removes them again.
+    Path restored = directory.resolve("restored");
+    List<Path> originalFiles =
+        List.of(
+            Files.writeString(restored.resolve("cluster.yaml"), "secret: original"),
+            Files.createDirectory(restored.resolve("shard-0")));
+    assertThat(CommandResult.executeCommand(arguments).errorOutput()).contains("is not empty");
+    for (Path file : originalFiles) {
+      assertThat(Files.deleteIfExists(file)).as("%s remains", file).isTrue();
+    }
     CommandResult repeated = CommandResult.executeCommand(arguments);
 
     assertThat(repeated.exitCode()).as(repeated.toString()).isZero();

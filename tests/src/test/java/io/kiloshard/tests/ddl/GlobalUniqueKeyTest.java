@@ -208,6 +208,21 @@ class GlobalUniqueKeyTest {
   }
 
   @Test
+  void keyThatAnAlterTableReplacesUnderItsNameGetsNewClaims() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE replaced (id int PRIMARY KEY, realm int DEFAULT 1, code int, UNIQUE (realm, code)) WITH (shard_key = 'id')",
+          "INSERT INTO replaced (id, code) SELECT n, n FROM generate_series(1, 9) n",
+          "ALTER TABLE replaced DROP realm, ADD realm int NOT NULL DEFAULT 0, ADD UNIQUE (realm, code)");
+
+      for (int code = 1; code <= 9; code++) {
+        Sql.assertSqlState("23505", connection, "INSERT INTO replaced VALUES (10, " + code + ")");
+      }
+    }
+  }
+
+  @Test
   void concurrentReindexBesideSchemaChangesKeepsTheClaimTable() throws Exception {
     try (Connection connection = cluster.openConnection();
         Connection shard = cluster.openShardConnection("shard-0")) {

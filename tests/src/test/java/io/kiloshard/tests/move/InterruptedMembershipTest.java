@@ -265,7 +265,7 @@ class InterruptedMembershipTest {
         "CREATE TABLE readings (id int PRIMARY KEY, value int DEFAULT 0)",
         "INSERT INTO readings SELECT generate_series(1, 6000)");
     cluster.runCommand("shard", "add", "--no-rebalance");
-    cluster.runCommand("moves", "throttle", "1000");
+    cluster.runCommand("moves", "throttle", "20");
     String change =
         "BEGIN; COMMENT ON TABLE readings IS ''; ALTER TABLE readings ALTER value SET NOT NULL; COMMIT";
     try (Connection migration = cluster.openConnection()) {
@@ -283,8 +283,9 @@ class InterruptedMembershipTest {
             }
           });
       // The waiting change blocks no write, and the next one outlasts the move.
-      Sql.executeSql(
-          migration, "UPDATE readings SET value = 1 WHERE id = 1", "RESET lock_timeout", change);
+      Sql.executeSql(migration, "UPDATE readings SET value = 1 WHERE id = 1", "RESET lock_timeout");
+      cluster.runCommand("moves", "throttle", "1000");
+      Sql.executeSql(migration, change);
 
       assertThat(
               cluster.queryShards("SELECT FROM pg_replication_slots WHERE slot_type = 'logical'"))
@@ -326,6 +327,7 @@ class InterruptedMembershipTest {
       }
 
       assertThat(move).isDone();
+      assertThat(move.join().exitCode()).isZero();
       assertThat(
               Sql.queryRows(
                   connection,

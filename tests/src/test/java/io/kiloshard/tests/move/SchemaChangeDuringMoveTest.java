@@ -611,6 +611,37 @@ class SchemaChangeDuringMoveTest {
         .containsExactly(List.of("kept", "0"), List.of("new", "1"));
   }
 
+  @Test
+  void conflictOnAKnownKeyIsSkippedBesideAnUnknownKeyAndACopy() throws SQLException {
+    String definition =
+        "(id bigint %s PRIMARY KEY, email text UNIQUE, token uuid DEFAULT gen_random_uuid() UNIQUE) WITH (shard_key = 'id')";
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE members " + definition.formatted(""),
+        "CREATE TABLE guests " + definition.formatted("GENERATED ALWAYS AS IDENTITY"));
+    moveUntilImportOf("z.last");
+
+    for (String insert : List.of("members VALUES (1, 'a')", "guests (email) VALUES ('a')")) {
+      String sql = "INSERT INTO " + insert + " ON CONFLICT DO NOTHING";
+      assertThat(Sql.executeUpdate(connection, sql)).isOne();
+      assertThat(Sql.executeUpdate(connection, sql)).isZero();
+    }
+    // With a generated shard key, a conflict on the unknown key repeats the statement.
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE visitors (id bigserial PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
+        "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.code = abs(NEW.code); RETURN CASE WHEN NEW.code > 0 THEN NEW END; END'",
+        "CREATE TRIGGER skip_row BEFORE INSERT ON visitors FOR EACH ROW EXECUTE FUNCTION skip_row()");
+    finishMove();
+    Sql.executeSql(connection, "BEGIN");
+    assertThat(
+            Sql.executeUpdate(
+                connection, "INSERT INTO visitors (code) VALUES (0), (-1) ON CONFLICT DO NOTHING"))
+        .isOne();
+    Sql.executeSql(connection, "COMMIT");
+    assertThat(countRows("visitors")).isOne();
+  }
+
   private void moveUntilImportOf(String table) throws SQLException {
     moveUntilLockWait(target, table);
     Polling.waitUntil(

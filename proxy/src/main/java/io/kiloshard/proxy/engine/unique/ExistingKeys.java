@@ -113,7 +113,7 @@ final class ExistingKeys {
             });
   }
 
-  private ReadConflictException rejectAttempt() {
+  ReadConflictException rejectAttempt() {
     gateway.requireKeyLocks();
     return new ReadConflictException();
   }

@@ -162,17 +162,30 @@ record UniqueInsert(
     CompletableFuture<String> insertWithUnknownKeys(ClaimStore arbiter, boolean canSpeculate) {
       return plan.predictor
           .predictShardKeys(context, parameters)
+          .thenApply(shardKeys -> UnknownKeyGuard.findBuckets(arbiter, shardKeys))
           .thenCompose(
-              shardKeys -> {
-                // A row with a known key can be diverted to the shard of any holder.
-                boolean mayDivert =
-                    plan.arbiters.stream()
-                        .anyMatch(store -> !claimsByKey.get(plan.stores.indexOf(store)).isEmpty());
-                return UnknownKeyGuard.createGuard(
-                    context.getGateway(),
-                    arbiter,
-                    mayDivert ? BucketSet.ALL : UnknownKeyGuard.findBuckets(arbiter, shardKeys));
-              })
+              buckets ->
+                  canSpeculate && buckets.equals(BucketSet.ALL)
+                      ? insertUnlessConflicting()
+                      : insertWithGuard(arbiter, buckets, canSpeculate));
+    }
+
+    /** A guard would need every shard, so only a repetition after a conflict gets one. */
+    private CompletableFuture<String> insertUnlessConflicting() {
+      context.getGateway().makeWritesUndoable();
+      return insertSegments(/* canSpeculate= */ true)
+          .thenApply(
+              commandTag -> {
+                if (hasSkippedRowWithoutHolder() || !write.getUpdatedShardKeys().isEmpty()) {
+                  throw existingKeys.rejectAttempt();
+                }
+                return commandTag;
+              });
+    }
+
+    private CompletableFuture<String> insertWithGuard(
+        ClaimStore arbiter, BucketSet buckets, boolean canSpeculate) {
+      return UnknownKeyGuard.createGuard(context.getGateway(), arbiter, buckets)
           .thenCompose(
               guard ->
                   insertSegments(canSpeculate)
@@ -180,9 +193,14 @@ record UniqueInsert(
                           commandTag ->
                               guard
                                   .checkOutcome(
-                                      affectedCount < plan.text.getRowCount(),
-                                      write.getUpdatedShardKeys())
+                                      hasSkippedRowWithoutHolder(), write.getUpdatedShardKeys())
                                   .thenApply(_ -> commandTag)));
+    }
+
+    /** DO NOTHING rightly skips each row whose known key an owned row holds. */
+    private boolean hasSkippedRowWithoutHolder() {
+      return affectedCount + (updatesOnConflict() ? 0 : holdersByRow.size())
+          < plan.text.getRowCount();
     }
 
     CompletableFuture<String> insertSegments(boolean canSpeculate) {
