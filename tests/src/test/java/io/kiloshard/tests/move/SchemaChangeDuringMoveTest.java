@@ -630,7 +630,7 @@ class SchemaChangeDuringMoveTest {
     Sql.executeSql(
         connection,
         "CREATE TABLE visitors (id bigserial PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
-        "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.code = abs(NEW.code); RETURN CASE WHEN NEW.code > 0 THEN NEW END; END'",
+        "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.code = abs(NEW.code); IF NEW.code = 0 THEN RETURN NULL; END IF; RETURN NEW; END'",
         "CREATE TRIGGER skip_row BEFORE INSERT ON visitors FOR EACH ROW EXECUTE FUNCTION skip_row()");
     finishMove();
     Sql.executeSql(connection, "BEGIN");
