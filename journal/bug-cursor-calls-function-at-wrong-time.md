@@ -16,6 +16,8 @@ A WITH HOLD cursor reports that at its FETCH, so that its transaction commits.
 
 At first every user's function counted as a reader of every setting. A model tester showed that this refused ordinary loops (`cursor_refused_after_set_local`) and
 exhausted the backends (`small_cursors_exhaust_backends`). The catalog now records each function's `SettingUse`; an earlier release's catalog counts as `ANY` until it is analyzed again.
+The same tester found that a write with unknown effects, such as one that fires a trigger, counted as a write of reference tables (`cursor_refused_after_unrelated_write`), and that
+`statement_timeout` covered the spooling in a simple query (`held_cursor_hits_statement_timeout`). As in PostgreSQL, the timer now stops before that query's commit.
 
 **Cost.** A cursor that fetches on demand pins a backend on each of its shards. DECLARE WITH HOLD takes as long as its query, as in PostgreSQL, and shares `proxy_spool_bytes` with stalled clients.
 The first kind of cursor gets `54000` beyond 32 MiB. A STABLE function avoids that.
@@ -24,5 +26,5 @@ The first kind of cursor gets `54000` beyond 32 MiB. A STABLE function avoids th
 
 ## Limits
 
-A cursor that reads ahead does not notice that an operator depends on `TimeZone`, since the planner infers no types, and a refusal for every operator would fail ordinary conditions.
+The planner infers no types, so after a change of `TimeZone` any expression over a `timestamptz` column is refused, also a comparison that does not depend on it.
 Rows for which the spool has no space still stream, with their table locks.

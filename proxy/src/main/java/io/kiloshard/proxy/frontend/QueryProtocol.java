@@ -358,9 +358,12 @@ final class QueryProtocol {
             })
         // As in PostgreSQL, a failed commit replaces the last CommandComplete.
         .thenCompose(
-            commandTag ->
-                (isLast ? session.getTransaction().commitImplicit() : DONE)
-                    .thenRun(() -> writeCompletion(commandTag)));
+            commandTag -> {
+              // Nor does the timeout cover that commit, which evaluates the holdable cursors.
+              activity.cancelTimeout();
+              return (isLast ? session.getTransaction().commitImplicit() : DONE)
+                  .thenRun(() -> writeCompletion(commandTag));
+            });
   }
 
   /** In the simple protocol, only a FETCH from a binary cursor has binary results. */

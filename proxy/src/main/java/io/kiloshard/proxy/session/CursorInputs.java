@@ -5,19 +5,26 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.routing.OpenPortals;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Parser;
+import io.kiloshard.sql.syntax.Span;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +37,17 @@ final class CursorInputs {
   private static final Map<String, Set<String>> KEYWORDS_BY_SETTING =
       Map.of(
           "role", Set.of("current_user", "current_role", "user"),
-          "search_path", Set.of("current_schema", "current_schemas"));
-
-  /** These return one of their arguments, or do not read its value. */
-  private static final Set<String> NEUTRAL_FUNCTIONS =
-      Set.of("count", "min", "max", "coalesce", "greatest", "least", "array_agg");
+          "search_path", Set.of("current_schema", "current_schemas"),
+          "timezone",
+              Set.of(
+                  "now",
+                  "current_date",
+                  "current_time",
+                  "current_timestamp",
+                  "localtime",
+                  "localtimestamp",
+                  "timestamptz",
+                  "to_timestamp"));
 
   private final StatementText text;
   private final Catalog catalog;
@@ -88,7 +101,7 @@ final class CursorInputs {
     }
     List<String> names =
         Stream.concat(startValues.keySet().stream(), values.keySet().stream())
-            .filter(name -> !Objects.equals(startValues.get(name), values.get(name)))
+            .filter(name -> !Objects.equals(findValue(startValues, name), findValue(values, name)))
             .filter(name -> readsSetting(query, name))
             .toList();
     if (!names.isEmpty()) {
@@ -121,22 +134,46 @@ final class CursorInputs {
     return SqlText.containsName(sql, "current_setting") && sql.contains("'" + name + "'")
         || Lexer.tokenize(query.sql()).stream()
             .anyMatch(token -> keywords.stream().anyMatch(token::is))
-        || query.conversions().stream().anyMatch(conversion -> convertsColumn(conversion, name));
+        || mayComputeWithSetting(query, name);
   }
 
-  /** Tests for a cast or call over a column whose text depends on setting {@code name}. */
-  private static boolean convertsColumn(Analysis.Conversion conversion, String name) {
-    Expression expression = conversion.expression();
-    return !(expression instanceof Expression.FunctionCall call
-            && NEUTRAL_FUNCTIONS.contains(call.getName()))
-        && conversion.block().getReferences().entrySet().stream()
-            .anyMatch(
-                reference -> {
-                  Column column = reference.getValue().findDefinition();
-                  return column != null
-                      && expression.span().contains(reference.getKey())
-                      && OutputSettings.affectsType(name, column.typeOid());
-                });
+  /**
+   * Tests for an expression over a column whose type depends on output setting {@code name}. The
+   * column of a subquery can have any type of the query's tables.
+   */
+  private static boolean mayComputeWithSetting(Analysis query, String name) {
+    List<Block> blocks =
+        query.root().getSubtreeSources().stream().map(Source::getBlock).distinct().toList();
+    if (blocks.stream()
+        .flatMap(block -> block.getSources().stream())
+        .flatMap(source -> source.getReferencedColumns().stream())
+        .noneMatch(column -> isAffected(column, name))) {
+      return false;
+    }
+    Set<Span> plainSpans =
+        Stream.concat(
+                blocks.stream()
+                    .flatMap(block -> Stream.of(block.getOutputTerms(), block.getSortTerms()))
+                    .flatMap(List::stream)
+                    .map(Term::expression)
+                    .filter(Expression.ColumnReference.class::isInstance)
+                    .filter(Objects::nonNull),
+                blocks.stream()
+                    .flatMap(block -> block.getAggregates().stream())
+                    .filter(call -> call.getName().equals("count"))
+                    .flatMap(call -> call.arguments().stream()))
+            .map(Expression::span)
+            .collect(Collectors.toSet());
+    return blocks.stream()
+        .flatMap(block -> block.getReferences().entrySet().stream())
+        .filter(reference -> !plainSpans.contains(reference.getKey()))
+        .map(Map.Entry::getValue)
+        .anyMatch(column -> column.findDefinition() == null || isAffected(column, name));
+  }
+
+  private static boolean isAffected(SourceColumn column, String name) {
+    Column definition = column.findDefinition();
+    return definition != null && OutputSettings.affectsType(name, definition.typeOid());
   }
 
   private Analysis getAnalysis() {
@@ -152,6 +189,11 @@ final class CursorInputs {
 
   private static Map<String, String> getShardValues(Session session) {
     return session.getSettingValues().getShardSettings(false).getValues();
+  }
+
+  /** A rollback leaves a custom parameter defined, with its default. */
+  private static @Nullable String findValue(Map<String, String> values, String name) {
+    return SessionSettings.DEFAULT_VALUE.equals(values.get(name)) ? null : values.get(name);
   }
 
   private static SqlException createError(String change, String hint) {

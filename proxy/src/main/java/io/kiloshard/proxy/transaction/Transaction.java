@@ -206,7 +206,7 @@ public final class Transaction {
     return tables;
   }
 
-  /** Returns the tables whose rows it may have changed since the last call of this method. */
+  /** Returns the {@link WriteEffects#findChangedTables} since the last call of this method. */
   public TableSet takeChangedTables() {
     TableSet tables = changedTables;
     changedTables = TableSet.EMPTY;
@@ -328,11 +328,9 @@ public final class Transaction {
                   } else if (writes) {
                     participant.written = true;
                     participant.hasWrittenInReadWriteMode |= !isReadOnly;
-                    if (WriteEffects.mayHaveChangedData(statement, received)) {
-                      changeCount++;
-                      changedTables =
-                          changedTables.union(TableSet.of(statement.effects().writtenTables()));
-                    }
+                    changeCount += WriteEffects.mayHaveChangedData(statement, received) ? 1 : 0;
+                    changedTables =
+                        changedTables.union(WriteEffects.findChangedTables(statement, received));
                     hasChangedClientData |=
                         WriteEffects.mayHaveChangedClientData(statement, received);
                     if (received instanceof ShardReply.Completed completed) {

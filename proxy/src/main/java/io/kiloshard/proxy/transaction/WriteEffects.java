@@ -1,10 +1,13 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.WriteScope;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /** Decides whether a request can have changed data, so that a repetition would be visible. */
@@ -38,6 +41,28 @@ public final class WriteEffects {
         || effects.writtenTables() == null
         || !(reply instanceof ShardReply.Completed completed
             && EMPTY_WRITE_TAGS.contains(completed.commandTag()));
+  }
+
+  /**
+   * Returns tables whose rows a request may have changed, among them all such reference tables. No
+   * trigger or function can write those, so other unknown effects are left out.
+   */
+  static TableSet findChangedTables(ShardStatement statement, ShardReply reply) {
+    Effects effects = statement.effects();
+    if (effects.writtenTables() != null) {
+      return mayHaveChangedData(statement, reply)
+          ? TableSet.of(effects.writtenTables())
+          : TableSet.EMPTY;
+    }
+    // Each write of a reference table first locks its copies. A client's LOCK has an empty scope.
+    boolean locksCopies =
+        effects.hasFlag(Effects.Flag.LOCKS_TABLES)
+            && !WriteScope.EMPTY.equals(statement.writeScope());
+    return locksCopies
+            || statement.access() == ShardStatement.Access.DDL
+                && SqlText.containsName(statement.sql().toLowerCase(Locale.ROOT), "truncate")
+        ? TableSet.ALL
+        : TableSet.EMPTY;
   }
 
   /**

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** Large rows, cursors and messages work, or fail only their own statement. */
 class LargeResultTest {
@@ -62,6 +64,26 @@ class LargeResultTest {
 
       assertThat(tryExecuteSql(other, "LOCK large_notes")).isEqualTo("success");
       assertThat(queryRows(exporter, "FETCH ALL FROM held")).hasSize(20_000);
+    }
+  }
+
+  @Test
+  void statementTimeoutDoesNotCoverTheCommitOfAHeldCursor() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      connection
+          .unwrap(BaseConnection.class)
+          .getQueryExecutor()
+          .setPreferQueryMode(PreferQueryMode.SIMPLE);
+      executeSql(
+          connection,
+          "SET statement_timeout = '3s'",
+          """
+          DECLARE slow CURSOR WITH HOLD FOR
+          SELECT repeat('x', 2000), CASE WHEN n = 10000 THEN pg_sleep(3.5)::text END
+          FROM generate_series(1, 10000) n""",
+          "RESET statement_timeout");
+
+      assertThat(queryRows(connection, "FETCH ALL FROM slow")).hasSize(10_000);
     }
   }
 

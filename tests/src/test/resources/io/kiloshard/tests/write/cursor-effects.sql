@@ -80,6 +80,7 @@ INSERT INTO scales VALUES (1, 1)
 INSERT INTO readings SELECT s, n, '2020-01-02 03:04:05+00' FROM generate_series(1, 20) s, generate_series(1, 3) n
 CREATE FUNCTION get_search_path() RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN current_setting('search_path'); END $$
 CREATE FUNCTION get_factor() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT factor FROM scales); END $$
+CREATE FUNCTION get_sql_factor() RETURNS int LANGUAGE sql AS 'SELECT factor FROM scales'
 CREATE FUNCTION format_sensor(int) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'sensor-' || $1::text
 CREATE FUNCTION double_number(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN 2 * $1; END $$
 CREATE FUNCTION get_unit() RETURNS text LANGUAGE sql IMMUTABLE RETURN current_setting('app.unit')
@@ -98,6 +99,8 @@ ROLLBACK
 BEGIN
 DECLARE one_bucket CURSOR FOR SELECT get_search_path() FROM readings WHERE sensor_id = 1
 DECLARE all_buckets CURSOR FOR SELECT get_search_path(), current_setting('app.unit'), get_factor() FROM readings
+DECLARE unfetched CURSOR FOR SELECT get_sql_factor() FROM readings
+DECLARE next_days CURSOR FOR SELECT at + interval '1 day' FROM (SELECT * FROM readings) r
 DECLARE held_units CURSOR WITH HOLD FOR SELECT current_setting('app.unit') FROM readings
 DECLARE sorted_factors CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
 DECLARE sorted_units CURSOR FOR SELECT current_setting('app.unit') FROM readings ORDER BY sensor_id
@@ -110,6 +113,7 @@ SET LOCAL lock_timeout = '1min'
 FETCH 1 sorted_factors
 FETCH 1 sorted_units
 UPDATE scales SET factor = 2
+FETCH 1 unfetched
 FETCH 30 all_buckets
 SAVEPOINT refusal
 REFUSED FETCH 1 sorted_factors
@@ -123,6 +127,8 @@ FETCH 1 plain
 SAVEPOINT refusal
 REFUSED FETCH 1 sorted_units
 ROLLBACK TO refusal
+REFUSED FETCH 1 next_days
+ROLLBACK TO refusal
 REFUSED FETCH 1 days
 ROLLBACK TO refusal
 SET LOCAL search_path = script_cursor_effects, public
@@ -134,6 +140,26 @@ COMMIT
 FETCH ALL held_units
 REFUSED FETCH 1 held_sorted_units
 CLOSE ALL
+-- Only a change that the cursor can read prevents its FETCH.
+CREATE FUNCTION raise_alarm() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO alarms (sensor_id) VALUES (NEW.sensor_id); RETURN NULL; END $$
+CREATE TRIGGER raise_alarm AFTER INSERT ON readings FOR EACH ROW EXECUTE FUNCTION raise_alarm()
+CREATE TABLE calibrations (sensor_id int, scale_id int REFERENCES scales ON DELETE CASCADE) WITH (shard_key = 'sensor_id')
+BEGIN
+DECLARE sorted CURSOR FOR SELECT get_factor(), current_setting('app.zone', true) > 'a' IS TRUE FROM readings ORDER BY sensor_id
+INSERT INTO readings VALUES (30, 1)
+SET CONSTRAINTS ALL IMMEDIATE
+SAVEPOINT attempt
+SET LOCAL app.zone = 'north'
+ROLLBACK TO attempt
+FETCH 1 sorted
+UPDATE scales SET factor = 3
+REFUSED FETCH 1 sorted
+ROLLBACK
+BEGIN
+DECLARE sorted CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
+TRUNCATE scales CASCADE
+REFUSED FETCH 1 sorted
+ROLLBACK
 -- A WITH query that writes can be in parentheses.
 (WITH raised AS (UPDATE scales SET factor = 5 RETURNING factor) SELECT factor FROM raised)
 ((WITH added AS (INSERT INTO alarms VALUES (21, 1), (22, 1) RETURNING sensor_id) SELECT sensor_id FROM added) ORDER BY 1 DESC) LIMIT 1
