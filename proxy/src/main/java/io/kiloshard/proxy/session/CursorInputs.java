@@ -156,8 +156,8 @@ final class CursorInputs {
                     .flatMap(block -> Stream.of(block.getOutputTerms(), block.getSortTerms()))
                     .flatMap(List::stream)
                     .map(Term::expression)
-                    .filter(Expression.ColumnReference.class::isInstance)
-                    .filter(Objects::nonNull),
+                    .filter(Objects::nonNull)
+                    .map(CursorInputs::unwrapArray),
                 blocks.stream()
                     .flatMap(block -> block.getAggregates().stream())
                     .filter(call -> call.getName().equals("count"))
@@ -169,6 +169,15 @@ final class CursorInputs {
         .filter(reference -> !plainSpans.contains(reference.getKey()))
         .map(Map.Entry::getValue)
         .anyMatch(column -> column.findDefinition() == null || isAffected(column, name));
+  }
+
+  /** An array of one element converts no value. */
+  private static Expression unwrapArray(Expression expression) {
+    return expression instanceof Expression.Operation operation
+            && operation.operator() == Expression.Operator.ARRAY
+            && operation.operands().size() == 1
+        ? operation.operands().getFirst()
+        : expression;
   }
 
   private static boolean isAffected(SourceColumn column, String name) {
