@@ -48,6 +48,9 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private long routingVersion = -1;
   private long metadataGeneration;
 
+  /** The highest version of the bookkeeping in the last probe. */
+  private int formatVersion;
+
   PostgresReplicaSet(
       ClusterConfig config,
       MetadataStore store,
@@ -189,6 +192,8 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
               executor.execute(
                   () -> probeUntilAllHaveAnswered(name, session, statuses, firstProbes)));
     }
+    formatVersion =
+        probedSessions.values().stream().mapToInt(NodeSession::getFormatVersion).max().orElse(0);
     return statuses;
   }
 
@@ -205,12 +210,17 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
 
   @Override
   public boolean isAgentResponsive(String node) {
-    return agents.isResponsive(shard.getNode(node).agentAddress());
+    return agents.isResponsive(shard.getNode(node).agentAddress()) && !isAgentOutdated(node);
+  }
+
+  @Override
+  public boolean isAgentOutdated(String node) {
+    return agents.isOutdated(shard.getNode(node).agentAddress(), formatVersion);
   }
 
   @Override
   public boolean isAgentKnownToRun(String node) {
-    return agents.isKnownToRun(shard.getNode(node).agentAddress());
+    return agents.isKnownToRun(shard.getNode(node).agentAddress(), formatVersion);
   }
 
   @Override
