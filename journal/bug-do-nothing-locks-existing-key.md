@@ -15,6 +15,7 @@ because of the holder's *other* keys. So the holder is read again, and the state
 **INSERT … SELECT and WITH** at first still locked, because only a statement's first step was known to be repeatable. Now any step skips the locks while its attempt can be undone. An INSERT that is about to fail with `23505` still locks.
 
 **Regression.** If the holder was deleted meanwhile, the row was inserted, and then waited for its claim before the attempt was rejected. A rival with that claim waited for the row, and one got `40P01`.
-`GlobalUniqueKeyTest` failed once that way. Such a row now takes no claim for the key. `WaitingWriteTest.insertsOfADeletedGlobalKeyDoNotDeadlock` shows it.
+`GlobalUniqueKeyTest` failed once that way. Such a row now takes no claim for the key. `WaitingWriteTest.insertsOfADeletedGlobalKeyDoNotDeadlock` shows it. The cause of that one failure was inferred:
+afterwards, six clients ran the test's contended statements about 37,000 times through seven rounds of `shard add` and `shard remove` without a `40P01`.
 
 **Tests.** `InterleavingTest.skippedInsertLocksNoRow`, `skippedInsertOfAQueryLocksNoRow` and `skippedInsertWaitsForTheWriterOfItsKey`.

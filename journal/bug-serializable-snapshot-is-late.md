@@ -14,6 +14,8 @@ No commit is held. An agent of 593509b0 does not confirm the export, so it is ne
 **Rejected.**
 - Importing the cut of REPEATABLE READ. PostgreSQL imports a snapshot into a serializable transaction only from another one, which has one snapshot.
 - Waiting for a backend on every shard. Such transactions could queue in a cycle.
+- Importing the snapshot into a READ ONLY transaction without DEFERRABLE. It could then get `40001`, which its client has asked to avoid.
+- Exporting from DEFERRABLE transactions, and importing at REPEATABLE READ. That is exact, but the query without a table would wait for the serializable writers of every shard, and needs a new request field. It was not built.
 - Failing with `40001` if the rows have had a commit since. On busy rows no retry would succeed.
 
 **Still open.** The snapshot is late for READ ONLY DEFERRABLE, into which PostgreSQL imports none, and on a shard that already has 16 exporters or no free backend.

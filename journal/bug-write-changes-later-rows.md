@@ -31,7 +31,8 @@ Pipelines keep the old rule, because their later statements must see what an ear
 
 **Wrong guess.** The early validation first covered only the waiting part. The part that had finished was rejected, and the scatter still waited for the other.
 
-**Not built.** A cut before every such write holds commits for as long as a scan finds no row. Following `ctid` chains with `currtid2` needs a snapshot that stays open on each shard.
+**Not built.** A cut before every such write holds commits for as long as a scan finds no row. Following `ctid` chains with `currtid2` needs a snapshot that stays open on each shard: once the holder
+has committed, PostgreSQL can prune the old version, and a renumbered row then looks deleted. A locking portal on each shard has the right snapshot, but after a row that stops matching it locks the shard's next one, which can lie beyond the LIMIT.
 
 **Cost.** One more request for a validated write that runs over 5 ms, and a query of a backend's state before a commit beside such a write. Up to 16 more backends wait for rows.
 The request travels with an empty `TakeCut`, which an agent of 593509b0 refuses. None of this was timed.
