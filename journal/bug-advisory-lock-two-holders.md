@@ -43,5 +43,7 @@ Moving a lock to the shared backend after a wait was rejected, because the next 
 - **Limit.** 1,600 locks by default. Waiting requests, and locks that were granted after a wait, still share 46 backends.
 
 A request beyond those got `53300` after 5 s. The proxy now repeats it for as long as `pg_locks` shows a conflicting holder (`LostAdvisoryLockTest.moreRequestsThanBackendsCanWait`).
+At first it did so for any session, and a model tester got a deadlock that never ended, since such a request has no edge to the holder. A session that holds a lock, a snapshot or a cursor therefore still gets
+`53300` (`deadlockEndsWhileOtherRequestsUseAllBackends`).
 
 Each holder's check was an exchange of its own on the shared backend. A model tester measured 3.3 s for them, against the lease of 3.5 s. The checks that wait together now share one exchange.

@@ -12,11 +12,14 @@ shard.
 
 **Rejected.** Leaving them to PREPARE keeps PostgreSQL's exact order, but brings back [the waits beside prepared parts](bug-deferred-check-inside-commit.md). Trying the immediate form in a savepoint first would run the triggers twice.
 
-**Order.** At first every deferrable trigger that writes ran before the checks that were queued earlier. Now only those do whose writes can queue a deferred event: the target has a trigger, partitions,
-a foreign key action or a deferrable constraint that the write can fire. All others keep their position in the queue. The catalog does not list exclusion constraints, so a deferrable one on the target of a foreign key
+**Order.** At first every deferrable trigger that writes ran before the checks that were queued earlier. Now they do so only if the writes of one can queue a deferred event: the target has a trigger, partitions,
+a foreign key action or a deferrable constraint that the write can fire. Otherwise they keep their positions in the queue. The catalog does not list exclusion constraints, so a deferrable one on the target of a foreign key
 is checked at such a trigger's INSERT.
 
-**Difference.** On several shards, the remaining triggers still run first, and one that fires another runs it at once. PostgreSQL has no command that fires deferred triggers as COMMIT does, and SET CONSTRAINTS cannot
+**Regression.** Running only those triggers first that can queue an event swapped them with the other writing triggers, and a model tester got wrong rows (`deferred_triggers_swap_order`).
+The test is `InterleavingTest.deferredTriggersKeepTheirOrderOnSeveralShards`.
+
+**Difference.** On several shards, such triggers still run first, and one that fires another runs it at once. PostgreSQL has no command that fires deferred triggers as COMMIT does, and SET CONSTRAINTS cannot
 separate a constraint's queued events from its new ones. `InterleavingTest.deferredCheckPrecedesALaterTriggerThatQueuesChecks` is expected to fail.
 
 **Tests.** `InterleavingTest.deferredTriggerMayInsertAChildBeforeItsParent` and `deferredCheckPrecedesALaterTriggerOnSeveralShards`.

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Caches the tables whose writes can run checks at COMMIT. Confined to one event loop. */
 public final class DeferrableTables {
-  private record TriggerName(TableName table, String name) {}
+  private record WritingTrigger(TableName table, String name, boolean mayQueueChecks) {}
 
   private @Nullable Catalog cachedCatalog;
   private TableSet tables = TableSet.EMPTY;
-  private List<TriggerName> writingTriggers = List.of();
+  private List<WritingTrigger> writingTriggers = List.of();
 
   public TableSet find(Catalog catalog) {
     adoptCatalog(catalog);
@@ -26,16 +26,20 @@ public final class DeferrableTables {
   }
 
   /**
-   * Returns each deferrable trigger on {@code written} whose writes can queue deferred checks, as
-   * {@code schema.name} without quotes. After SET CONSTRAINTS ALL IMMEDIATE, those checks would run
-   * earlier than in a COMMIT.
+   * Returns each deferrable trigger on {@code written} that writes, as {@code schema.name} without
+   * quotes, or none if their writes queue no deferred check. After SET CONSTRAINTS ALL IMMEDIATE,
+   * such a check would run earlier than in a COMMIT. The triggers keep their order only if they run
+   * together.
    */
   public List<String> listWritingTriggers(Catalog catalog, TableSet written) {
     adoptCatalog(catalog);
-    return writingTriggers.stream()
-        .filter(trigger -> written.intersects(TableSet.of(List.of(trigger.table()))))
-        .map(trigger -> trigger.table().schema() + '.' + trigger.name())
-        .toList();
+    List<WritingTrigger> fired =
+        writingTriggers.stream()
+            .filter(trigger -> written.intersects(TableSet.of(List.of(trigger.table()))))
+            .toList();
+    return fired.stream().noneMatch(WritingTrigger::mayQueueChecks)
+        ? List.of()
+        : fired.stream().map(trigger -> trigger.table().schema() + '.' + trigger.name()).toList();
   }
 
   @SuppressWarnings("ReferenceEquality") // Staged catalogs can share a version.
@@ -50,16 +54,19 @@ public final class DeferrableTables {
     }
   }
 
-  private static Stream<TriggerName> findWritingTriggers(Catalog catalog, Table table) {
+  private static Stream<WritingTrigger> findWritingTriggers(Catalog catalog, Table table) {
     WriteRules rules = table.writeRules();
     return rules == null
         ? Stream.empty()
         : rules.triggers().stream()
             .filter(
-                trigger ->
-                    trigger.deferrableName() != null && mayQueueChecks(catalog, trigger.access()))
+                trigger -> trigger.deferrableName() != null && !trigger.access().writes().isEmpty())
             .map(
-                trigger -> new TriggerName(table.name(), requireNonNull(trigger.deferrableName())));
+                trigger ->
+                    new WritingTrigger(
+                        table.name(),
+                        requireNonNull(trigger.deferrableName()),
+                        mayQueueChecks(catalog, trigger.access())));
   }
 
   private static boolean mayQueueChecks(Catalog catalog, TableAccess access) {

@@ -101,7 +101,7 @@ final class AdvisoryLocks {
 
   /**
    * A request that gets no backend times out in the agent. That is no error while another session
-   * has the lock, unless a {@code lock_timeout} limits the wait.
+   * has the lock.
    *
    * @param wasHeld whether the previous attempt found a holder
    */
@@ -111,7 +111,7 @@ final class AdvisoryLocks {
         .exceptionallyCompose(
             failure -> {
               if (!SqlException.from(failure).hasSqlState(SqlState.OVERLOADED)
-                  || waits && session.getSettings().getValues().containsKey("lock_timeout")) {
+                  || waits && !mayWaitWithoutBackend(session)) {
                 return CompletableFuture.failedFuture(failure);
               }
               return hasConflictingHolder(key, session.getGateway())
@@ -127,6 +127,18 @@ final class AdvisoryLocks {
                             : completedFuture(false);
                       });
             });
+  }
+
+  /**
+   * Neither {@code lock_timeout} nor the deadlock detector sees such a wait, so the session must
+   * hold no lock for which another could wait.
+   */
+  private boolean mayWaitWithoutBackend(Session session) {
+    return !session.getSettings().getValues().containsKey("lock_timeout")
+        && heldLocks.isEmpty()
+        && !session.getGateway().hasWritten()
+        && !session.getGateway().hasSingleSnapshot()
+        && session.getPortals().getPortalNames().isEmpty();
   }
 
   private static CompletableFuture<Boolean> hasConflictingHolder(

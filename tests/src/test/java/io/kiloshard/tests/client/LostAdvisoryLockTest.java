@@ -115,6 +115,39 @@ class LostAdvisoryLockTest {
     assertThat(sqlStates).containsOnly("");
   }
 
+  /** The deadlock detector cannot see which lock a request without a backend waits for. */
+  @Test
+  void deadlockEndsWhileOtherRequestsUseAllBackends() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    var connections = new ArrayList<Connection>();
+    var waits = new ArrayList<Future<String>>();
+    try (Connection holder = cluster.openConnection();
+        Connection first = cluster.openConnection();
+        Connection second = cluster.openConnection()) {
+      Sql.executeSql(holder, "SELECT pg_advisory_lock(918277)");
+      Sql.executeSql(first, "SELECT pg_advisory_lock(918278)");
+      Sql.executeSql(second, "SELECT pg_advisory_lock(918279)");
+      for (int index = 0; index < 50; index++) {
+        connections.add(cluster.openConnection());
+        waits.add(startLock(connections.getLast(), "918277"));
+      }
+      Polling.waitUntil(
+          "the requests use all backends",
+          () -> cluster.queryShards("SELECT pid FROM pg_locks WHERE NOT granted").size() >= 45);
+      var cycle = List.of(startLock(first, "918279"), startLock(second, "918278"));
+
+      Polling.waitUntil(
+          "both requests of the cycle have ended", () -> cycle.stream().allMatch(Future::isDone));
+    } finally {
+      for (Future<String> wait : waits) {
+        wait.get();
+      }
+      for (Connection connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
   /** Takes a lock and then releases all. The result is the SQLSTATE of a failure, or empty. */
   private static Future<String> startLock(Connection connection, String key) {
     var task =

@@ -610,6 +610,29 @@ class InterleavingTest {
     checkOrderOfDeferredCheck("PRIMARY KEY REFERENCES accounts INITIALLY DEFERRED");
   }
 
+  /** Only the second trigger's write queues a check. */
+  @Test
+  void deferredTriggersKeepTheirOrderOnSeveralShards() throws SQLException {
+    executeSql(
+        holder,
+        "CREATE TABLE totals (id int, amount int) WITH (shard_key = 'id')",
+        "CREATE TABLE invoices (id int REFERENCES accounts INITIALLY DEFERRED, amount int) WITH (shard_key = 'id')",
+        "CREATE FUNCTION insert_total() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO totals (id, amount) VALUES (NEW.id, 10); RETURN NULL; END'",
+        """
+        CREATE FUNCTION insert_invoice() RETURNS trigger LANGUAGE plpgsql AS
+          'DECLARE total int; BEGIN SELECT amount INTO total FROM totals WHERE id = NEW.id;
+           INSERT INTO invoices (id, amount) VALUES (NEW.id, total); RETURN NULL; END'""",
+        "CREATE CONSTRAINT TRIGGER step_1 AFTER UPDATE ON savings INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION insert_total()",
+        "CREATE CONSTRAINT TRIGGER step_2 AFTER UPDATE ON savings INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION insert_invoice()",
+        "BEGIN",
+        Bank.formatUpdate("savings", firstKey, 1),
+        Bank.formatUpdate("savings", secondKey, 1),
+        "COMMIT");
+
+    assertThat(queryRows(holder, "SELECT amount FROM invoices"))
+        .containsExactly(List.of("10"), List.of("10"));
+  }
+
   private void checkOrderOfDeferredCheck(String parentConstraints) throws SQLException {
     executeSql(
         holder,
