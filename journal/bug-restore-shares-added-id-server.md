@@ -6,6 +6,7 @@
 
 **Cause.** The restore counted the ID servers in the archive's configuration, which was [the one from the controller's start](bug-restore-has-former-users.md).
 
-**Fix.** The archive follows the controller's file. That copy can be outdated too, so each restore point also claims the numbers that have a ceiling in ZooKeeper, if they outnumber the configured servers.
+**Fix.** The archive follows the controller's file. That copy can be outdated too, so each restore point also claims the numbers that have a ceiling in ZooKeeper and that the archived file lacks.
+The first version compared the counts with the file from the controller's start. A model tester removed an entry from the file, and the restore took the number of a running server.
 
 **Test.** `AddedIdServerTest`, which writes the fourth ceiling itself.

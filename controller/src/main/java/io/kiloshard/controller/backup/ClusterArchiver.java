@@ -4,6 +4,7 @@ import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.MetadataStore;
@@ -97,7 +98,7 @@ final class ClusterArchiver implements AutoCloseable {
                 archiver ->
                     archiver.archivePoint(
                         Objects.requireNonNull(endLsns.get(archiver.getShard().id())))));
-    claimAddedIdNumbers(archive);
+    claimUnlistedIdNumbers(archive);
     archive.writePoint(point);
     return Optional.of(point);
   }
@@ -132,13 +133,18 @@ final class ClusterArchiver implements AutoCloseable {
     return runOnShards(archiver -> archiver.getSource().createRestorePoint(name, pauseId));
   }
 
-  /** An ID server can be added without a change of this host's configuration file. */
-  private void claimAddedIdNumbers(Archive archive) throws IOException {
-    List<String> numbers = store.listRecords(ID_CEILINGS_PATH);
-    if (numbers.size() > config.getNodes(Role.ID_SERVER).size()) {
-      archive
-          .getIdNumberClaims()
-          .addClaims(config, numbers.stream().map(Integer::valueOf).toList());
+  /** The archived configuration can lack an ID server that runs, or give it another number. */
+  private void claimUnlistedIdNumbers(Archive archive) throws IOException {
+    ClusterConfig archived = archive.readConfig();
+    int firstNumber = archived.getInt(Setting.FIRST_ID_SERVER_NUMBER);
+    int endNumber = firstNumber + archived.getNodes(Role.ID_SERVER).size();
+    List<Integer> numbers =
+        store.listRecords(ID_CEILINGS_PATH).stream()
+            .map(Integer::valueOf)
+            .filter(number -> number < firstNumber || number >= endNumber)
+            .toList();
+    if (!numbers.isEmpty()) {
+      archive.getIdNumberClaims().addClaims(config, numbers);
     }
   }
 

@@ -10,33 +10,49 @@ import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.TestCluster;
 import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.file.Files;
+import io.kiloshard.core.config.ClusterConfig;
 import org.junit.jupiter.api.io.TempDir;
 
 class AddedIdServerTest {
   @TempDir Path directory;
 
-  @Test
-  void restoreAvoidsTheNumberOfAServerThatTheControllersDoNotKnow() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreAvoidsTheNumberOfAServerThatTheControllersFileLacks(boolean isAdded) throws Exception {
     Path archive = directory.resolve("archive");
     try (TestCluster cluster =
             TestCluster.builder().withShards(1).withAgents(1).withProxies(1).start();
         MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
       Polling.waitUntil("all ceilings exist", () -> store.listRecords("id-ceilings").size() == 3);
-      // A fourth server stores this record before its first ID.
-      store.createRecord("id-ceilings/3", Map.of("format_version", 1, "ceiling_millis", 1));
+      ClusterConfig config = cluster.getConfig();
+      if (isAdded) {
+        // A fourth server stores this record before its first ID.
+        store.createRecord("id-ceilings/3", Map.of("format_version", 1, "ceiling_millis", 1));
+      } else {
+        ConfigFile.writeConfig(
+            cluster.getConfigFile(),
+            config.withNodes(
+                config.nodes().stream().filter(node -> !node.name().equals("id-server-1")).toList()));
+      }
       cluster.runCommand("backup", "create", "--to=" + archive);
+      cluster.runCommand("backup", "stop");
+      // The archive of this moment stays, while the complete file lets every node stop.
+      Files.move(archive, directory.resolve("moved"));
+      ConfigFile.writeConfig(cluster.getConfigFile(), config);
     }
 
     Path restored = directory.resolve("restored");
     CommandResult result =
         CommandResult.executeCommand(
-            "backup", "restore", "--from=" + archive, "--data-dir=" + restored);
+            "backup", "restore", "--from=" + directory.resolve("moved"), "--data-dir=" + restored);
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
     assertThat(
             ConfigFile.readConfig(restored.resolve("cluster.yaml"))
                 .getInt(Setting.FIRST_ID_SERVER_NUMBER))
-        .isEqualTo(4);
+        .isEqualTo(isAdded ? 4 : 3);
   }
 }
