@@ -2,26 +2,27 @@ package io.kiloshard.tests.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.file.Files;
-import io.kiloshard.core.config.ClusterConfig;
-import org.junit.jupiter.api.io.TempDir;
 
 class AddedIdServerTest {
   @TempDir Path directory;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoreAvoidsTheNumberOfAServerThatTheControllersFileLacks(boolean isAdded) throws Exception {
+  void restoreAvoidsTheNumberOfAServerThatTheControllersFileLacks(boolean isAdded)
+      throws Exception {
     Path archive = directory.resolve("archive");
     try (TestCluster cluster =
             TestCluster.builder().withShards(1).withAgents(1).withProxies(1).start();
@@ -35,7 +36,9 @@ class AddedIdServerTest {
         ConfigFile.writeConfig(
             cluster.getConfigFile(),
             config.withNodes(
-                config.nodes().stream().filter(node -> !node.name().equals("id-server-1")).toList()));
+                config.nodes().stream()
+                    .filter(node -> !node.name().equals("id-server-1"))
+                    .toList()));
       }
       cluster.runCommand("backup", "create", "--to=" + archive);
       cluster.runCommand("backup", "stop");
