@@ -44,6 +44,6 @@ Moving a lock to the shared backend after a wait was rejected, because the next 
 
 A request beyond those got `53300` after 5 s. The proxy now repeats it for as long as `pg_locks` shows a conflicting holder (`LostAdvisoryLockTest.moreRequestsThanBackendsCanWait`).
 At first it did so for any session, and a model tester got a deadlock that never ended, since such a request has no edge to the holder. A session that holds a lock, a snapshot or a cursor therefore still gets
-`53300` (`deadlockEndsWhileOtherRequestsUseAllBackends`).
+`53300` (`deadlockEndsWhileOtherRequestsUseAllBackends`; `deadlockIsDetectedWhileOtherRequestsUseAllBackends` is expected to fail).
 
 Each holder's check was an exchange of its own on the shared backend. A model tester measured 3.3 s for them, against the lease of 3.5 s. The checks that wait together now share one exchange.

@@ -7,7 +7,10 @@
 **Cause.** It ran as a plain DROP INDEX, because a schema change is one transaction on all shards.
 
 **Fix.** That transaction now only renames the index to the hidden name of a build, which locks no table, and logs the DROP for new shards. Each shard then drops the hidden index concurrently.
-The statement is applied once the rename has committed, so a cancel request or a timeout after that ends the wait with success, and the drop continues. Agents drop the index if the proxy dies.
+The statement is applied once the rename has committed, so a cancel request or a timeout after that only ends the wait, and the drop continues. Agents drop the index if the proxy dies.
+
+**Regressions.** A model tester found two. An interrupted drop of a unique index reported success while the index still rejected rows, and now gets `08007`. The invalid index of a failed REINDEX CONCURRENTLY can exist on
+one shard alone, where the rename failed, so it gets a plain DROP.
 
 **Rejected.** Repeating a plain DROP with a short `lock_timeout` stalls the table at each attempt, and never ends beside overlapping transactions.
 

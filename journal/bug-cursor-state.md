@@ -21,7 +21,7 @@ It now passes them: `IsolationTest.fetchSkipsNoRowOfATransactionThatHasReleasedA
 its locks and sequence calls to the fetch. A sorted query still locks all its rows in the first fetch, which gets `0A000` unless it asks for all.
 
 **Still open.** A portal that locks rows of several shards with LIMIT, or locks or calls `nextval` in a subquery, takes its snapshot at its first Execute. Its lock is a statement of its own, whose keys are unknown at Bind.
-Reading only the candidates at Bind would still return the rows that the transaction has changed since. `TransactionStateTest.limitedLockingPortalHasTheSnapshotOfItsBind` is expected to fail.
+Reading only the candidates at Bind would still return the rows that the transaction has changed since. `TransactionStateTest.limitedLockingPortalHasTheSnapshotOfItsBind` and `portalWithALockingSubqueryHasTheSnapshotOfItsBind` are expected to fail.
 
 **Tests.** `TransactionStateTest.namedPortalHasTheSnapshotOfItsBind`, `lockingPortalHasTheSnapshotOfItsBind`, `sortedLockingPortalHasTheSnapshotOfItsBind` and `portalThatCallsNextvalHasTheSnapshotOfItsBind`,
 `RowLockTest.sortedCursorLocksItsRowsAtItsFetch`, and `cursor-effects.sql` in `WriteScriptTest`.

@@ -15,3 +15,7 @@ Found by a model tester: `concurrency/limited_lock_skips_row_with_changed_key`.
 **A reused key.** A model tester showed that a lock of several candidates skipped a row that took the key of a removed one, if another candidate of that call was locked. The reply did not say
 which keys it had locked. Each locked row now ends with its candidate's columns, and only the missing keys are tried again. Locking the call's rows again would
 evaluate the select list twice, and locking one at a time costs a round trip for each row. The test is `WaitingWriteTest.limitedLockOfSeveralRowsFindsAReusedKey`.
+
+**A gap.** Another model tester changed keys and made other rows match at the same time. A row that had begun to match took the position of the one with the new key, while a later row was already locked (26 of 461 runs).
+All candidates before a locked row are now locked too, and the merge applies the limit. The result is then that of [a later snapshot](bug-write-changes-later-rows.md), and the displaced row stays locked.
+The test is `WaitingWriteTest.limitedLockSkipsNoRenumberedRowForALaterMatch`.

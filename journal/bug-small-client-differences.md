@@ -15,7 +15,7 @@ That attempt now runs in a savepoint, which costs two round trips unless the pla
 A model tester met the same cause as `42804` in bulk UPDATEs of an enum (`declared_type_lost_after_write`), and found that the `42809` of `($1).field` led to no second attempt (`parameterOfACompositeTypeHasItsFields`).
 
 **Limit.** The upsert can still succeed if a BEFORE trigger assigns the key or changes other rows of the table, or if an earlier row has the holder's shard key. The stored keys are unique either way.
-At first any trigger disabled the check (`OpenDifferencesTest.upsertRejectsAKeyThatALaterRowFrees`).
+At first any trigger disabled the check (`OpenDifferencesTest.upsertRejectsAKeyThatALaterRowFrees`). `upsertRejectsAnAssignedKeyThatALaterRowFrees` is expected to fail.
 
 **Parentheses.** A model tester also found that a WITH query that writes a reference table got `42601` inside outer parentheses, because the planner cut the text after the WITH clause.
 That clause is now moved before them first (`cursor-effects.sql`).

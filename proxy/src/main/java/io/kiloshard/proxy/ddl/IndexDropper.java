@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.routing.DeadlockRetry;
@@ -22,16 +24,20 @@ import org.jspecify.annotations.Nullable;
  * IndexBuilder}, which locks no table, and each shard then drops it concurrently.
  */
 final class IndexDropper {
-  /** Returns the schema of an index whose removal affects nothing else, or an empty string. */
+  /** Returns the schema of a valid index whose removal affects nothing else, or an empty string. An
+   * invalid one can be missing on other shards. */
   private static final String FIND_SCHEMA_SQL =
       """
       SELECT coalesce((
         SELECT n.nspname FROM pg_catalog.pg_class c
           JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
           JOIN pg_catalog.pg_index ON indexrelid = c.oid
-         WHERE c.oid = pg_catalog.to_regclass($1) AND c.relkind = 'i' AND NOT c.relispartition AND NOT indisreplident
+         WHERE c.oid = pg_catalog.to_regclass($1) AND c.relkind = 'i' AND NOT c.relispartition AND indisvalid AND NOT indisreplident
            AND NOT EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conindid = c.oid)), '')
       """;
+
+  private static final String IS_UNIQUE_SQL =
+      "SELECT indisunique FROM pg_catalog.pg_index WHERE indexrelid = pg_catalog.to_regclass($1)";
 
   private final DdlEngine engine;
   private final QueryContext context;
@@ -40,6 +46,7 @@ final class IndexDropper {
   /** Null unless the last attempt has renamed the index. */
   private @Nullable TableName hiddenName;
 
+  private boolean isUnique;
   private List<Integer> shardIds = List.of();
 
   IndexDropper(DdlEngine engine, QueryContext context, DdlStatement.ConcurrentDrop statement) {
@@ -88,6 +95,8 @@ final class IndexDropper {
               return Futures.mapConcurrently(
                       shardIds,
                       shardId -> HiddenIndexes.renewIndex(context.getGateway(), shardId, hidden))
+                  .thenCompose(_ -> access.queryValue(shardIds.getFirst(), IS_UNIQUE_SQL, qualifiedName))
+                  .thenAccept(value -> isUnique = value.equals("t"))
                   .thenCompose(_ -> changer.applyChange(rename, List.of(drop.sql())));
             });
   }
@@ -102,7 +111,10 @@ final class IndexDropper {
                     || table.globalIndexes().stream().anyMatch(index -> index.name().equals(name)));
   }
 
-  /** The schema change has committed, so a timeout or cancellation only ends the client's wait. */
+  /**
+   * The schema change has committed, so a timeout or cancellation only ends the client's wait. A
+   * unique index can then still reject rows, so the statement must not report success.
+   */
   private CompletableFuture<?> dropHiddenIndex(TableName name) {
     ShardGateway gateway = context.getGateway();
     return Futures.mapConcurrently(
@@ -113,8 +125,20 @@ final class IndexDropper {
                     (_, failure) -> {
                       if (failure != null) {
                         HiddenIndexes.dropInBackground(gateway, shardId, name);
+                        if (isUnique) {
+                          throw createUnfinishedError(SqlException.from(failure));
+                        }
                       }
                       return true;
                     }));
+  }
+
+  private SqlException createUnfinishedError(SqlException cause) {
+    return new SqlException(
+            SqlState.OUTCOME_UNKNOWN,
+            "the drop of index \"%s\" has not finished: %s"
+                .formatted(statement.indexName().getLast(), cause.getMessage()))
+        .withHint(
+            "The drop continues, and the index can reject rows until the open transactions on its table have ended.");
   }
 }

@@ -49,6 +49,13 @@ final class LimitedLock {
 
   private RowBatch pendingCandidates = RowBatch.EMPTY;
   private long missingCount;
+
+  /**
+   * How many pending candidates sort before a locked row. They are locked even beyond the limit, or
+   * a row that has begun to match could displace one with a new key, and leave a gap in the result.
+   */
+  private int precedingCount;
+
   private long prefixLength;
   private boolean mayHaveMoreCandidates = true;
 
@@ -84,7 +91,7 @@ final class LimitedLock {
 
   private void runNextRound() {
     boolean needsRead = pendingCandidates.rowCount() == 0;
-    if (missingCount <= 0 || (needsRead && !mayHaveMoreCandidates)) {
+    if ((missingCount <= 0 && precedingCount == 0) || (needsRead && !mayHaveMoreCandidates)) {
       completion.complete(lockedResults);
       return;
     }
@@ -116,7 +123,8 @@ final class LimitedLock {
   }
 
   private CompletableFuture<Void> lockCandidates() {
-    int count = (int) Math.min(missingCount, pendingCandidates.rowCount());
+    int count = (int) Math.min(Math.max(missingCount, precedingCount), pendingCandidates.rowCount());
+    precedingCount = 0;
     RowBatch candidates = pendingCandidates.sliceRows(0, count);
     pendingCandidates = pendingCandidates.sliceRows(count, pendingCandidates.rowCount());
     return rowLocker
@@ -170,13 +178,17 @@ final class LimitedLock {
               int[] foundBuckets = listBuckets(rows);
               seenCandidates.removeAll(pending);
               var kept = new RowBatchBuilder();
+              int keptCount = 0;
               for (int index = 0; index < found.size(); index++) {
                 ByteBuffer row = found.get(index);
-                if ((pending.contains(row)
+                if (seenCandidates.contains(row)) {
+                  precedingCount = keptCount;
+                } else if ((pending.contains(row)
                         || candidateBuckets.contains(foundBuckets[index])
                             && isInKnownRange(found, index, pending))
                     && seenCandidates.add(row)) {
                   kept.appendRow(rows.data(), row.position());
+                  keptCount++;
                 }
               }
               pendingCandidates = kept.build();

@@ -134,7 +134,7 @@ final class AdvisoryLocks {
    * hold no lock for which another could wait.
    */
   private boolean mayWaitWithoutBackend(Session session) {
-    return !session.getSettings().getValues().containsKey("lock_timeout")
+    return session.getSettings().getValues().getOrDefault("lock_timeout", "0").matches("0+ *[a-z]*")
         && heldLocks.isEmpty()
         && !session.getGateway().hasWritten()
         && !session.getGateway().hasSingleSnapshot()

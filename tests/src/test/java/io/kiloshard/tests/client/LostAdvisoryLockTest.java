@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostAdvisoryLockTest {
   private static final int LOCK_KEY = 918_273;
@@ -118,6 +119,18 @@ class LostAdvisoryLockTest {
   /** The deadlock detector cannot see which lock a request without a backend waits for. */
   @Test
   void deadlockEndsWhileOtherRequestsUseAllBackends() throws Exception {
+    assertThat(runDeadlockBesideWaiters()).containsAnyOf("40P01", "53300");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-advisory-lock-two-holders.md",
+      withExceptions = AssertionError.class)
+  void deadlockIsDetectedWhileOtherRequestsUseAllBackends() throws Exception {
+    assertThat(runDeadlockBesideWaiters()).containsExactlyInAnyOrder("", "40P01");
+  }
+
+  private static List<String> runDeadlockBesideWaiters() throws Exception {
     TestCluster cluster = TestCluster.getShared();
     var connections = new ArrayList<Connection>();
     var waits = new ArrayList<Future<String>>();
@@ -138,6 +151,7 @@ class LostAdvisoryLockTest {
 
       Polling.waitUntil(
           "both requests of the cycle have ended", () -> cycle.stream().allMatch(Future::isDone));
+      return cycle.stream().map(Future::resultNow).toList();
     } finally {
       for (Future<String> wait : waits) {
         wait.get();

@@ -102,6 +102,15 @@ class TransactionStateTest {
 
   @Test
   @ExpectedToFail(value = "journal/bug-cursor-state.md", withExceptions = AssertionError.class)
+  void portalWithALockingSubqueryHasTheSnapshotOfItsBind() {
+    assertThat(
+            readPortalAfterUpdate(
+                "SELECT sum(price) FROM (SELECT price FROM state_seats FOR UPDATE) seats HAVING count(*) > 0"))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-cursor-state.md", withExceptions = AssertionError.class)
   void limitedLockingPortalHasTheSnapshotOfItsBind() {
     assertThat(readPortalAfterUpdate(LIMITED_LOCK)).isEmpty();
   }

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -396,12 +397,12 @@ class WaitingWriteTest {
                               lock.formatted(bank.getKey(index % 2), pair),
                               "SET lock_timeout = " + (300 + 50 * pair),
                               "SAVEPOINT nested");
-                          barrier.await();
+                          barrier.await(90, TimeUnit.SECONDS);
                           assertThat(
                                   tryExecuteSql(
                                       connection, lock.formatted(bank.getKey(1 - index % 2), pair)))
                               .isIn("40P01", "55P03");
-                          barrier.await();
+                          barrier.await(90, TimeUnit.SECONDS);
                           Thread.sleep(500);
                           executeSql(connection, "ROLLBACK TO nested", "COMMIT");
                         }))
@@ -460,7 +461,7 @@ class WaitingWriteTest {
   void assignmentOfAnUnchangedGlobalKeyPassesAWaitingUpsert(
       String isolation, String holderSql, String rivalValues, String expectedOutcome)
       throws Exception {
-    createUsers();
+    createUsers("PRIMARY KEY");
     executeSql(
         holder, "BEGIN ISOLATION LEVEL " + isolation, "UPDATE users SET visits = 1 WHERE id = 1");
     var rivalOutcome = new AtomicReference<String>();
@@ -483,7 +484,7 @@ class WaitingWriteTest {
   /** The rival's row lock follows the former holder of the key, and so misses the new one. */
   @Test
   void globalKeyThatChangesItsRowBesideAWaitingInsertStaysUnique() throws Exception {
-    createUsers();
+    createUsers("");
     executeSql(
         holder,
         "TRUNCATE users",
@@ -503,10 +504,52 @@ class WaitingWriteTest {
     assertThat(queryLong(holder, "SELECT count(*) FROM users WHERE email || '' = 'a'")).isOne();
   }
 
-  private void createUsers() throws SQLException {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-unchanged-key-deadlocks.md",
+      withExceptions = AssertionError.class)
+  void upsertOfAnUpdatedRowPassesAWaitingUpsert() throws Exception {
+    createUsers("PRIMARY KEY");
+    String upsert = "INSERT INTO users VALUES (1, 'a') ON CONFLICT (email) DO UPDATE SET visits = 2";
+    executeSql(holder, "BEGIN", "UPDATE users SET visits = 1 WHERE id = 1");
+    var rivalOutcome = new AtomicReference<String>();
+    Future<?> rival = startWaiter(connection -> rivalOutcome.set(tryExecuteSql(connection, upsert)));
+    String holderOutcome = tryExecuteSql(holder, upsert);
+    executeSql(holder, "COMMIT");
+    rival.get();
+
+    assertThat(List.of(holderOutcome, rivalOutcome.get())).containsOnly("success");
+  }
+
+  /** The row of priority 2 matches throughout. */
+  @Test
+  void limitedLockSkipsNoRenumberedRowForALaterMatch() throws Exception {
     executeSql(
         holder,
-        "CREATE TABLE users (id int, email text UNIQUE, visits int) WITH (shard_key = 'id')",
+        "CREATE TABLE jobs (id int, line int, priority int, PRIMARY KEY (id, line)) WITH (shard_key = 'id')",
+        "INSERT INTO jobs VALUES (%1$d, 1, 0), (%1$d, 2, 2), (%2$d, 1, 3)"
+            .formatted(bank.getKey(0), bank.getKey(1)),
+        "BEGIN",
+        "UPDATE jobs SET priority = 1 WHERE priority = 0",
+        "UPDATE jobs SET line = 5 WHERE priority = 2");
+    var rows = new AtomicReference<List<List<String>>>();
+    Future<?> query =
+        startWaiter(
+            connection ->
+                rows.set(
+                    queryRows(
+                        connection,
+                        "SELECT priority FROM jobs WHERE priority > 0 ORDER BY priority LIMIT 2 FOR UPDATE")));
+    executeSql(holder, "COMMIT");
+    query.get();
+
+    assertThat(rows.get()).hasSize(2).contains(List.of("2"));
+  }
+
+  private void createUsers(String idConstraint) throws SQLException {
+    executeSql(
+        holder,
+        "CREATE TABLE users (id int %s, email text UNIQUE, visits int) WITH (shard_key = 'id')".formatted(idConstraint),
         "INSERT INTO users VALUES (1, 'a', 0)");
   }
 

@@ -84,9 +84,23 @@ class OpenDifferencesTest {
 
   @Test
   void upsertRejectsAKeyThatALaterRowFrees() throws SQLException, IOException {
+    checkUpsertsBesideTrigger("suppress_redundant_updates_trigger");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-small-client-differences.md",
+      withExceptions = AssertionError.class)
+  void upsertRejectsAnAssignedKeyThatALaterRowFrees() throws SQLException, IOException {
+    schema.executeOnBoth(
+        "CREATE FUNCTION assign_code() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.code := NEW.code + 0; RETURN NEW; END'");
+    checkUpsertsBesideTrigger("assign_code");
+  }
+
+  private void checkUpsertsBesideTrigger(String functionName) throws SQLException, IOException {
     schema.executeOnBoth(
         "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
-        "CREATE TRIGGER suppress BEFORE UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+        "CREATE TRIGGER before_update BEFORE UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION %s()".formatted(functionName),
         "INSERT INTO codes SELECT n, n FROM generate_series(1, 40) n");
     // Only a pair of rows on different shards has no local index that checks it.
     schema.assertSameOutcome(
