@@ -24,8 +24,10 @@ import org.jspecify.annotations.Nullable;
  * IndexBuilder}, which locks no table, and each shard then drops it concurrently.
  */
 final class IndexDropper {
-  /** Returns the schema of a valid index whose removal affects nothing else, or an empty string. An
-   * invalid one can be missing on other shards. */
+  /**
+   * Returns the schema of a valid index whose removal affects nothing else, or an empty string. An
+   * invalid one can be missing on other shards.
+   */
   private static final String FIND_SCHEMA_SQL =
       """
       SELECT coalesce((
@@ -95,7 +97,8 @@ final class IndexDropper {
               return Futures.mapConcurrently(
                       shardIds,
                       shardId -> HiddenIndexes.renewIndex(context.getGateway(), shardId, hidden))
-                  .thenCompose(_ -> access.queryValue(shardIds.getFirst(), IS_UNIQUE_SQL, qualifiedName))
+                  .thenCompose(
+                      _ -> access.queryValue(shardIds.getFirst(), IS_UNIQUE_SQL, qualifiedName))
                   .thenAccept(value -> isUnique = value.equals("t"))
                   .thenCompose(_ -> changer.applyChange(rename, List.of(drop.sql())));
             });

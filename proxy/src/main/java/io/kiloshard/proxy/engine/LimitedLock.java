@@ -123,7 +123,8 @@ final class LimitedLock {
   }
 
   private CompletableFuture<Void> lockCandidates() {
-    int count = (int) Math.min(Math.max(missingCount, precedingCount), pendingCandidates.rowCount());
+    int count =
+        (int) Math.min(Math.max(missingCount, precedingCount), pendingCandidates.rowCount());
     precedingCount = 0;
     RowBatch candidates = pendingCandidates.sliceRows(0, count);
     pendingCandidates = pendingCandidates.sliceRows(count, pendingCandidates.rowCount());

@@ -510,10 +510,12 @@ class WaitingWriteTest {
       withExceptions = AssertionError.class)
   void upsertOfAnUpdatedRowPassesAWaitingUpsert() throws Exception {
     createUsers("PRIMARY KEY");
-    String upsert = "INSERT INTO users VALUES (1, 'a') ON CONFLICT (email) DO UPDATE SET visits = 2";
+    String upsert =
+        "INSERT INTO users VALUES (1, 'a') ON CONFLICT (email) DO UPDATE SET visits = 2";
     executeSql(holder, "BEGIN", "UPDATE users SET visits = 1 WHERE id = 1");
     var rivalOutcome = new AtomicReference<String>();
-    Future<?> rival = startWaiter(connection -> rivalOutcome.set(tryExecuteSql(connection, upsert)));
+    Future<?> rival =
+        startWaiter(connection -> rivalOutcome.set(tryExecuteSql(connection, upsert)));
     String holderOutcome = tryExecuteSql(holder, upsert);
     executeSql(holder, "COMMIT");
     rival.get();
@@ -549,7 +551,8 @@ class WaitingWriteTest {
   private void createUsers(String idConstraint) throws SQLException {
     executeSql(
         holder,
-        "CREATE TABLE users (id int %s, email text UNIQUE, visits int) WITH (shard_key = 'id')".formatted(idConstraint),
+        "CREATE TABLE users (id int %s, email text UNIQUE, visits int) WITH (shard_key = 'id')"
+            .formatted(idConstraint),
         "INSERT INTO users VALUES (1, 'a', 0)");
   }
 

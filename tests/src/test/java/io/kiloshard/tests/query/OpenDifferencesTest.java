@@ -100,7 +100,8 @@ class OpenDifferencesTest {
   private void checkUpsertsBesideTrigger(String functionName) throws SQLException, IOException {
     schema.executeOnBoth(
         "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
-        "CREATE TRIGGER before_update BEFORE UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION %s()".formatted(functionName),
+        "CREATE TRIGGER before_update BEFORE UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION %s()"
+            .formatted(functionName),
         "INSERT INTO codes SELECT n, n FROM generate_series(1, 40) n");
     // Only a pair of rows on different shards has no local index that checks it.
     schema.assertSameOutcome(
