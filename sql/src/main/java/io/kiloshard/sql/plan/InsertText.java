@@ -150,6 +150,9 @@ public final class InsertText {
    */
   public RenderedRows renderRows(
       Parameters clientParameters, int start, int end, Map<Integer, String> divertedKeys) {
+    if (start > 0) {
+      checkLaterPart(start, end);
+    }
     var splicer = new Splicer(sql);
     var templates = new ArrayList<SqlTemplate>();
     var arguments = new ArrayList<String>();
@@ -183,6 +186,43 @@ public final class InsertText {
     Arrays.fill(types, parameterTypes.length, types.length, table.getShardKeyColumn().typeOid());
     Parameters parameters = text.selectParameters(clientParameters.appendTexts(arguments));
     return new RenderedRows(text.sql(), text.selectTypes(types), parameters);
+  }
+
+  /** Throws 0A000 if a subquery for these rows would see those that earlier parts have written. */
+  private void checkLaterPart(int start, int end) {
+    Stream<String> cells =
+        rows.subList(start, end).stream()
+            .flatMap(row -> row.cells().stream())
+            .map(cell -> cell.span().getText(sql));
+    if (Stream.concat(Stream.of(getWithClause(), suffix), cells).anyMatch(this::mayQueryTarget)) {
+      throw SqlException.unsupported(
+          "a subquery that can see the writes of an INSERT into %s is not supported if its rows share a global unique key, or conflict with other shard keys"
+              .formatted(table.name()),
+          "Run the subquery first and pass its result, or insert one row in each statement.");
+    }
+  }
+
+  /**
+   * Tests for the table's name in a subquery, other than as the qualifier of a column. Any subquery
+   * counts if a trigger writes.
+   */
+  private boolean mayQueryTarget(String text) {
+    WriteRules rules = table.writeRules();
+    boolean hasWritingTrigger =
+        rules != null
+            && rules.triggers().stream().anyMatch(trigger -> !trigger.access().writes().isEmpty());
+    boolean isInSubquery = false;
+    for (var cursor = new TokenCursor(text); !cursor.isAtEnd(); cursor.next()) {
+      isInSubquery |= cursor.isAtAny("select", "table");
+      if (isInSubquery
+          && (hasWritingTrigger
+              || cursor.peek().isIdentifier()
+                  && cursor.peek().value().equals(table.name().name())
+                  && !cursor.peek(1).is("."))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public KeyQuery formatKeyQuery(List<GlobalUniqueKey> keys, Catalog catalog) {

@@ -69,3 +69,11 @@ INSERT INTO members (tenant, email) VALUES ((SELECT 2), 'a') ON CONFLICT DO NOTH
 INSERT INTO members (tenant, email) VALUES ((SELECT max(tenant) + 1 FROM members), 'a') ON CONFLICT (email) DO UPDATE SET email = 'b'
 INSERT INTO members (tenant, email) VALUES ((SELECT -tenant FROM members WHERE email = 'b'), 'b') ON CONFLICT DO NOTHING
 SELECT tenant, email, revision FROM members
+-- Rows with one global key run as separate parts, whose subqueries must not see each other's rows.
+REFUSED INSERT INTO members (tenant, email, revision) VALUES (2, 'c', 0), (3, 'c', 0), (4, 'd', (SELECT count(*) FROM members)) ON CONFLICT (email) DO NOTHING
+INSERT INTO members (tenant, email, revision) VALUES (2, 'c', (SELECT count(*) FROM members)), (3, 'c', 0), (4, 'd', (SELECT count(*) FROM profiles)) ON CONFLICT (email) DO NOTHING
+INSERT INTO members (tenant, email, revision) VALUES (5, 'e', 0), (6, 'f', (SELECT count(*) FROM members)) ON CONFLICT (email) DO NOTHING
+SELECT tenant, email FROM members ORDER BY 1
+CREATE FUNCTION record_signup() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO signups VALUES (NEW.tenant); RETURN NULL; END $$
+CREATE TRIGGER record_signup AFTER INSERT ON members FOR EACH ROW EXECUTE FUNCTION record_signup()
+REFUSED INSERT INTO members (tenant, email, revision) VALUES (7, 'g', 0), (8, 'g', 0), (9, 'h', (SELECT count(*) FROM signups)) ON CONFLICT (email) DO NOTHING
