@@ -29,10 +29,10 @@ import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.syntax.Token;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** Runs schema statements on all shards, inside the client's transaction if it has one. */
 public final class DdlEngine {
@@ -93,7 +93,7 @@ public final class DdlEngine {
                   result ->
                       new GlobalIndexBuilder(this, context.getGateway(), context.getSettings())
                           .rebuildIndex(indexName, context.getSearchPath(), result))
-              .thenCompose(result -> rebuildClaims(context, indexName.getLast(), result));
+              .thenCompose(result -> rebuildClaims(context, indexName, result));
       case DdlStatement.ConcurrentIndex index -> {
         requireAutocommit(context, "CREATE INDEX CONCURRENTLY");
         yield new IndexBuilder(this, context, index).createIndex();
@@ -118,11 +118,12 @@ public final class DdlEngine {
 
   /** Removes the claims that have no row, which UPDATE and foreign key actions leave behind. */
   private CompletableFuture<Result> rebuildClaims(
-      QueryContext context, String indexName, Result result) {
-    Predicate<GlobalUniqueKey> isNamed = key -> key.name().equals(indexName);
-    if (context.getGateway().getCatalog().tables().stream()
-        .flatMap(table -> table.globalUniqueKeys().stream())
-        .noneMatch(isNamed)) {
+      QueryContext context, List<String> indexName, Result result) {
+    List<String> schemas =
+        indexName.size() > 1
+            ? List.of(indexName.get(indexName.size() - 2))
+            : context.getSearchPath();
+    if (findKey(context.getGateway().getCatalog(), schemas, indexName.getLast()).isEmpty()) {
       return CompletableFuture.completedFuture(result);
     }
     // The new catalog version ends the bucket moves that have copied the old claims.
@@ -138,8 +139,26 @@ public final class DdlEngine {
                             catalog.shardIds(),
                             catalog.changeSchema(catalog.tables()),
                             WriteScope.EMPTY)
-                        .thenCompose(_ -> new ClaimTables(access).refillTables(isNamed))
+                        .thenCompose(
+                            _ ->
+                                new ClaimTables(access)
+                                    .refillTables(
+                                        findKey(catalog, schemas, indexName.getLast()).stream()
+                                                .toList()
+                                            ::contains))
                         .thenApply(_ -> result)));
+  }
+
+  /** Returns the global unique key {@code name} of the first of {@code schemas} that has one. */
+  private static Optional<GlobalUniqueKey> findKey(
+      Catalog catalog, List<String> schemas, String name) {
+    return schemas.stream()
+        .flatMap(
+            schema ->
+                catalog.tables().stream().filter(table -> table.name().schema().equals(schema)))
+        .flatMap(table -> table.globalUniqueKeys().stream())
+        .filter(key -> key.name().equals(name))
+        .findFirst();
   }
 
   /** The description reveals a stale catalog, in which older indexes would look new. */

@@ -318,6 +318,25 @@ class DdlTest {
     Sql.executeSql(first, insert, "CREATE INDEX %s_index ON %1$s (k)".formatted(table));
   }
 
+  @Test
+  void reindexOfAGlobalKeyLocksNoTableOfAnotherSchema() throws SQLException {
+    for (String schema : List.of("north", "south")) {
+      Sql.executeSql(
+          first,
+          "CREATE SCHEMA " + schema,
+          "CREATE TABLE " + schema + ".tenants (k int, email text UNIQUE) WITH (shard_key = 'k')");
+    }
+    try (Connection writer = cluster.openConnection(1)) {
+      Sql.executeSql(writer, "BEGIN", "INSERT INTO south.tenants VALUES (1, 'a')");
+
+      assertThat(Sql.tryExecuteSql(first, "REINDEX INDEX north.tenants_email_key"))
+          .isEqualTo("success");
+      Sql.executeSql(writer, "ROLLBACK");
+    } finally {
+      Sql.executeSql(first, "DROP SCHEMA north, south CASCADE");
+    }
+  }
+
   private static CompletableFuture<String> startStatement(String sql) {
     return CompletableFuture.supplyAsync(
         () -> Sql.tryExecuteSql(second, sql), Thread::startVirtualThread);
