@@ -14,6 +14,9 @@ Found by a model fixer, who checked under load the promise that those cause no e
 
 **Cost.** At the start of an outage, new REPEATABLE READ transactions wait for up to 5 s even if they use other shards.
 
+**Regression.** A model tester found that each event loop waited once, however long the shard had been down (`repeatable_read_stalls_beside_stopped_shard`). A proxy's loops now share that knowledge.
+The first such transaction of a proxy can still wait.
+
 **Tests.** `RestartErrorsTest`: `snapshotWaitsForARestartingShardButNotForAStoppedOne` and `snapshotWaitsForTheFailoverOfASilentHost`.
 
 ## Work in progress

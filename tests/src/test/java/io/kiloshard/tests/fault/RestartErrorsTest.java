@@ -35,7 +35,7 @@ class RestartErrorsTest {
     cluster =
         TestCluster.builder()
             .withShards(2)
-            .withProxies(1)
+            .withProxies(1).withSetting(Setting.PROXY_EVENT_LOOPS, 4)
             .withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 2000)
             .start();
     cluster.runCommand("shard", "add-standby", "shard-1");
@@ -78,9 +78,14 @@ class RestartErrorsTest {
       cluster.stopNode("shard-0");
       try {
         executeSql(connection, BEGIN_SNAPSHOT, "COMMIT");
-        long startNanos = System.nanoTime();
-        executeSql(connection, BEGIN_SNAPSHOT, "COMMIT");
-        assertThat(System.nanoTime() - startNanos).isLessThan(TimeUnit.SECONDS.toNanos(1));
+        // The connections are spread over the proxy's event loops.
+        for (int index = 0; index < 8; index++) {
+          try (Connection other = cluster.openConnection()) {
+            long startNanos = System.nanoTime();
+            executeSql(other, BEGIN_SNAPSHOT, "COMMIT");
+            assertThat(System.nanoTime() - startNanos).isLessThan(TimeUnit.SECONDS.toNanos(1));
+          }
+        }
       } finally {
         cluster.startNode("shard-0");
       }

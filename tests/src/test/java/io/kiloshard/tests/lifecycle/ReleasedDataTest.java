@@ -156,7 +156,6 @@ class ReleasedDataTest {
     }
   }
 
-  /** A function that is replaced on the shards stands for one that another release has analyzed. */
   @Test
   void runningProxyCompletesACatalogFromAnEarlierRelease() throws SQLException {
     waitForMove();
@@ -198,6 +197,7 @@ class ReleasedDataTest {
     }
   }
 
+  /** A function that is replaced on the shards stands for one that another release has analyzed. */
   @Test
   void startingProxyRepeatsTheAnalysisOfFunctions() throws SQLException, IOException {
     waitForMove();

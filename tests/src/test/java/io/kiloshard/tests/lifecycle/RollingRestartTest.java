@@ -141,11 +141,11 @@ class RollingRestartTest {
         for (int index = 0; index < 2; index++) {
           executor.execute(() -> holdAdvisoryLock(cluster, isStopped));
         }
-        Polling.waitUntil("one session awaits the lock", cluster::hasLockWaiter);
+        Polling.waitUntil("one session awaits the lock", () -> hasAdvisoryLockWaiter(cluster));
         cluster.runCommand("restart");
 
         cluster.runCommand("shard", "add-standby", "shard-0");
-        Polling.waitUntil("one session awaits the lock", cluster::hasLockWaiter);
+        Polling.waitUntil("one session awaits the lock", () -> hasAdvisoryLockWaiter(cluster));
         assertThat(cluster.tryCommand("shard", "switchover", "shard-0").errorOutput())
             .contains("session-level advisory lock");
         cluster.runCommand("restart");
@@ -157,7 +157,17 @@ class RollingRestartTest {
       assertThat(load.getErrors())
           .extracting(SQLException::getSQLState)
           .isSubsetOf("57P01", "57P03", "08001", "08006");
+      long stepCount = load.countSteps();
+      try (Connection connection = cluster.openConnection()) {
+        assertThat(TransferLoad.checkState(connection)).isGreaterThanOrEqualTo(stepCount);
+      }
     }
+  }
+
+  private static boolean hasAdvisoryLockWaiter(TestCluster cluster) throws SQLException {
+    return !cluster
+        .queryShards("SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+        .isEmpty();
   }
 
   /** Like an application's leader election, this takes the lock again after each disconnection. */
