@@ -35,7 +35,8 @@ class RestartErrorsTest {
     cluster =
         TestCluster.builder()
             .withShards(2)
-            .withProxies(1).withSetting(Setting.PROXY_EVENT_LOOPS, 4)
+            .withProxies(1)
+            .withSetting(Setting.PROXY_EVENT_LOOPS, 4)
             .withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 2000)
             .start();
     cluster.runCommand("shard", "add-standby", "shard-1");
