@@ -14,7 +14,7 @@ one shard alone, where the rename failed, so it gets a plain DROP.
 
 **Rejected.** Repeating a plain DROP with a short `lock_timeout` stalls the table at each attempt, and never ends beside overlapping transactions.
 
-**Tests.** `DdlTest.concurrentDropBlocksNoWrite` and `concurrentDropKeepsAnIndexThatAConstraintNeeds`.
+**Tests.** `DdlTest.concurrentDropBlocksNoWrite`, `concurrentDropRemovesAnInvalidIndexOfOneShard` and `concurrentDropKeepsAnIndexThatAConstraintNeeds`.
 
 ## Still open
 

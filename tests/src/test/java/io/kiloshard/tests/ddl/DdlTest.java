@@ -236,18 +236,49 @@ class DdlTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"dropped_plain, INDEX, false", "dropped_unique, UNIQUE INDEX, true"})
-  void concurrentDropBlocksNoWrite(String table, String kind, boolean isCancelled)
-      throws Exception {
+  @CsvSource({
+    "dropped_plain, INDEX, true, success",
+    "dropped_unique, UNIQUE INDEX, false, success",
+    "cancelled_unique, UNIQUE INDEX, true, 08007"
+  })
+  void concurrentDropBlocksNoWrite(
+      String table, String kind, boolean isCancelled, String expectedOutcome) throws Exception {
     checkConcurrentDrop(
-        table, "CREATE %s %s_index ON %2$s (k, v)".formatted(kind, table), isCancelled);
+        table,
+        "CREATE %s %s_index ON %2$s (k, v)".formatted(kind, table),
+        isCancelled,
+        expectedOutcome);
+  }
+
+  /** The first shard has an open transaction, so only its REINDEX fails. */
+  @Test
+  void concurrentDropRemovesAnInvalidIndexOfOneShard() throws SQLException {
+    Sql.executeSql(
+        first,
+        "CREATE TABLE reindexed (k int, v int) WITH (shard_key = 'k')",
+        "CREATE INDEX reindexed_index ON reindexed (v)");
+    try (Connection shard = cluster.openShardConnection("shard-0");
+        Connection migration = cluster.openConnection(0)) {
+      Sql.executeSql(shard, "BEGIN", "LOCK public.reindexed IN ROW EXCLUSIVE MODE");
+      Sql.executeSql(migration, "SET lock_timeout = '1s'");
+      Sql.assertSqlState("55P03", migration, "REINDEX INDEX CONCURRENTLY reindexed_index");
+      Sql.executeSql(shard, "COMMIT");
+    }
+
+    Sql.executeSql(first, "DROP INDEX CONCURRENTLY IF EXISTS reindexed_index_ccnew");
+
+    assertThat(queryEachShard("SELECT 1 FROM pg_indexes WHERE indexname = 'reindexed_index_ccnew'"))
+        .isEmpty();
   }
 
   @Test
   @ExpectedToFail(value = CONCURRENT_INDEX_JOURNAL, withExceptions = AssertionError.class)
   void concurrentDropOfAGlobalKeyBlocksNoWrite() throws Exception {
     checkConcurrentDrop(
-        "dropped_global", "CREATE UNIQUE INDEX dropped_global_index ON dropped_global (v)", false);
+        "dropped_global",
+        "CREATE UNIQUE INDEX dropped_global_index ON dropped_global (v)",
+        false,
+        "success");
   }
 
   @Test
@@ -282,11 +313,13 @@ class DdlTest {
       }
     }
 
-    assertThat(outcomes).doesNotContain("55P03");
+    assertThat(build.get()).isEqualTo("success");
+    assertThat(outcomes).containsOnly("success");
   }
 
   /** Drops the index {@code table}_index beside an open transaction that has written the table. */
-  private static void checkConcurrentDrop(String table, String createSql, boolean isCancelled)
+  private static void checkConcurrentDrop(
+      String table, String createSql, boolean isCancelled, String expectedOutcome)
       throws Exception {
     Sql.executeSql(
         first,
@@ -310,7 +343,7 @@ class DdlTest {
       Sql.executeSql(holder, "COMMIT");
     }
 
-    assertThat(List.of(drop.get(), writeOutcome)).containsOnly("success");
+    assertThat(List.of(drop.get(), writeOutcome)).containsExactly(expectedOutcome, "success");
     Polling.waitUntil(
         "no shard has an index of the table",
         () ->

@@ -84,7 +84,7 @@ class OpenDifferencesTest {
 
   @Test
   void upsertRejectsAKeyThatALaterRowFrees() throws SQLException, IOException {
-    checkUpsertsBesideTrigger("suppress_redundant_updates_trigger");
+    checkUpsertsBesideTrigger("UPDATE", "suppress_redundant_updates_trigger");
   }
 
   @Test
@@ -94,14 +94,15 @@ class OpenDifferencesTest {
   void upsertRejectsAnAssignedKeyThatALaterRowFrees() throws SQLException, IOException {
     schema.executeOnBoth(
         "CREATE FUNCTION assign_code() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.code := NEW.code + 0; RETURN NEW; END'");
-    checkUpsertsBesideTrigger("assign_code");
+    checkUpsertsBesideTrigger("INSERT OR UPDATE", "assign_code");
   }
 
-  private void checkUpsertsBesideTrigger(String functionName) throws SQLException, IOException {
+  private void checkUpsertsBesideTrigger(String events, String functionName)
+      throws SQLException, IOException {
     schema.executeOnBoth(
         "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
-        "CREATE TRIGGER before_update BEFORE UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION %s()"
-            .formatted(functionName),
+        "CREATE TRIGGER before_write BEFORE %s ON codes FOR EACH ROW EXECUTE FUNCTION %s()"
+            .formatted(events, functionName),
         "INSERT INTO codes SELECT n, n FROM generate_series(1, 40) n");
     // Only a pair of rows on different shards has no local index that checks it.
     schema.assertSameOutcome(
