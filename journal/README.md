@@ -111,9 +111,12 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [`accept-data-loss` left wrong owners, or could never finish](bug-accept-data-loss-incomplete.md)
 - [An acknowledged transaction stayed locked on a healthy shard](bug-acknowledged-transaction-stays-locked.md)
 - [An agent stayed blocked for two hours after its PostgreSQL host was reset](bug-activation-hangs-after-host-reset.md)
+- [An added shard got no standby beside an attached server](bug-added-shard-lacks-standby.md)
+- [`restart` could not complete while a session held an advisory lock](bug-advisory-lock-blocks-restart.md)
 - [A session-level advisory lock had two holders, or was lost needlessly](bug-advisory-lock-two-holders.md)
 - [A join with an alias failed while a bucket moved](bug-aliased-join-fails-during-move.md)
 - [A client could change the claim tables](bug-application-user-truncates-claims.md)
+- [An archive held the live cluster's superuser password and TLS key](bug-archive-holds-live-secrets.md)
 - [An attached shard kept its old time zone](bug-attached-shard-keeps-old-time-zone.md)
 - [A cancelled escrow UPDATE kept its locks](bug-cancelled-escrow-update.md)
 - [A cancelled move kept its replication slot](bug-cancelled-move-keeps-slot.md)
@@ -123,11 +126,13 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Combined reads mixed the rows of their executions](bug-combined-read-mixes-rows.md)
 - [Commands reused or lost the nodes of a local cluster](bug-commands-reuse-or-lose-nodes.md)
 - [Valid statements with rows or `json` columns failed](bug-composite-values-fail.md)
+- [Index statements with CONCURRENTLY blocked their table](bug-concurrent-index-blocks-writes.md)
 - [Some configured defaults did not apply](bug-configured-defaults-ignored.md)
 - [Moves and joins evaluated a table's expressions again](bug-copies-evaluate-expressions-again.md)
 - [COPY stored NULL for a default, and wrong intervals](bug-copy-changes-values.md)
 - [COPY beside a large statement left its connection hanging](bug-copy-hangs-beside-large-statement.md)
 - [Moves and joins indexed rows with another schema's function](bug-copy-indexes-with-other-function.md)
+- [A restart or failover failed transactions](bug-crash-fails-transactions.md)
 - [A cursor called its functions, and kept its locks, at other times than PostgreSQL](bug-cursor-calls-function-at-wrong-time.md)
 - [A locking cursor did not wait for escrow reservations](bug-cursor-locks-reserved-row.md)
 - [Cursors had the wrong snapshot, savepoint or settings](bug-cursor-state.md)
@@ -144,25 +149,33 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A table that was hash-partitioned by an enum stopped every move](bug-enum-hash-partitions-stop-moves.md)
 - [An escrow change was applied after the transaction's own DDL](bug-escrow-after-own-ddl.md)
 - [A write on several shards of an escrow table stalls commits](bug-escrow-scatter-stalls-commits.md)
+- [A failed snapshot export gave other transactions `55000`](bug-failed-export-ends-other-snapshots.md)
 - [Fences delayed statements on other rows](bug-fence-too-wide.md)
 - [After `metadata force-start`, an older node served](bug-forced-start-elects-old-node.md)
 - [A table of another schema made a function unusable](bug-function-checked-against-other-schema.md)
 - [A function ran in the bucket of the wrong argument](bug-function-key-argument.md)
 - [After a move, a running query's function found no rows](bug-function-reads-deleted-rows.md)
+- [ON CONFLICT did not resolve a conflict on a generated global key](bug-generated-key-conflict.md)
 - [A global index lost rows, or its feed stopped](bug-global-index-loses-rows.md)
 - [Calls and operators that the analysis did not see](bug-hidden-calls-and-operators.md)
 - [One ID server's IDs decreased across a replacement](bug-id-order-after-replacement.md)
 - [Identity values decreased within one INSERT](bug-identity-values-decrease.md)
 - [`import abort` dropped the cluster's own columns](bug-import-abort-drops-existing-columns.md)
 - [An import changed generated values without notice](bug-import-changes-generated-values.md)
+- [A TRUNCATE on the source failed an import's checksums](bug-import-checksum-after-truncate.md)
 - [`import cutover` succeeded on a cluster that was restored to before it](bug-import-cutover-after-restore.md)
 - [A cutover deadlocked with TRUNCATE on the source](bug-import-cutover-deadlocks-with-truncate.md)
 - [A cutover missed a late schema change](bug-import-cutover-misses-late-schema-change.md)
+- [A cutover missed late IDs and late changes of types](bug-import-cutover-skips-checks.md)
+- [An import doubled backslashes](bug-import-doubles-backslashes.md)
 - [An import made restricted tables readable (K19)](bug-import-drops-privileges.md)
 - [An import could not follow a table with a domain over an enum](bug-import-enum-domain.md)
+- [An import exposed the functions of a private schema](bug-import-exposes-private-function.md)
 - [A failed cutover left the source read-only](bug-import-failed-cutover-blocks-source.md)
+- [An import included a skipped child table](bug-import-includes-skipped-child.md)
 - [An import failed on an index whose function relies on the search path](bug-import-index-search-path.md)
 - [An import lost non-ASCII keys of a LATIN1 source](bug-import-latin1-source.md)
+- [An import failed on rows that had outlived a constraint](bug-import-rejects-outlived-rows.md)
 - [An import called the overloads of the source's clients](bug-import-resolves-client-names.md)
 - [A sequence started again at 1 after an import](bug-import-shared-sequence-restarts.md)
 - [`skip` omitted tables of other schemas](bug-import-skip-omits-other-schema.md)
@@ -177,6 +190,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A join delayed reference writes by 5 s](bug-join-delays-reference-writes.md)
 - [A change of members failed a running write](bug-join-fails-running-write.md)
 - [A joining shard got another schema, or none](bug-join-replays-another-schema.md)
+- [A killed restore could not be repeated](bug-killed-restore-keeps-claims.md)
 - [One large message made other sessions' statements fail](bug-large-message-refuses-others.md)
 - [A statement saw a later commit and missed an earlier one (K3)](bug-later-commit-seen-alone.md)
 - [The later of two INSERTs of a global key can win (K13)](bug-later-insert-wins.md)
@@ -191,6 +205,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A deadlock through a move's backend was never detected](bug-move-hides-deadlock.md)
 - [Users' functions ran as the superuser](bug-move-runs-function-as-superuser.md)
 - [Values changed on their way between shards](bug-moved-values.md)
+- [After the upgrade, an archive with a now-forbidden parameter counted as damaged](bug-old-archive-counts-as-damaged.md)
 - [Leads on old disks and attached servers](bug-old-disk-leads.md)
 - [An old disk served because its witnesses were late or behind](bug-old-disk-serves.md)
 - [An outer join lost its unmatched rows](bug-outer-join-loses-rows.md)
@@ -199,26 +214,36 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A primary had a promotable standby and no read lease](bug-primary-without-lease.md)
 - [`locale set` failed with internal TLS, under root](bug-private-file-owner-race.md)
 - [Pruning deleted the archive of a live shard](bug-prune-deletes-joining-shard.md)
+- [A valid UPDATE got `25P02` beside a cutover](bug-redirected-write-gets-25p02.md)
 - [COPY into a reference table locked the whole table](bug-reference-copy-locks-table.md)
 - [A reference write got 40001 beside unrelated DDL](bug-reference-write-fails-beside-ddl.md)
 - [A reference write registered too few buckets](bug-reference-write-registers-one-bucket.md)
+- [REINDEX of a global key locked the tables of other schemas](bug-reindex-locks-other-schemas.md)
+- [REINDEX CONCURRENTLY beside DDL left a key without its claim table](bug-reindex-loses-claim-table.md)
 - [`shard remove` left DDL, transactions or backups stuck](bug-removal-overlaps-joins-and-transactions.md)
 - [`shard remove` erased a shard that ZooKeeper had lost](bug-remove-deletes-unlisted-shard.md)
 - [A statement's new child row was deleted with its parent](bug-removed-parent-cascades.md)
+- [The repair of an old disk dropped the only copy of its values](bug-repair-drops-copied-values.md)
 - [`accept-data-loss` left rows on the wrong shard](bug-repair-keeps-misplaced-rows.md)
 - [REPEATABLE READ could never reuse a global key in a savepoint](bug-repeatable-read-key-reuse-never-commits.md)
 - [Without root, reports starved and restarted their shard (K23)](bug-report-priority-without-root.md)
 - [A rolling restart failed statements on a busy host (T5)](bug-restart-fails-statements.md)
 - [`restart` ended ZooKeeper's quorum](bug-restart-loses-metadata-quorum.md)
 - [A point from before `locale set` did not start](bug-restore-before-locale-set.md)
+- [A restore had the former users and passwords](bug-restore-has-former-users.md)
 - [Hosts could restore different points](bug-restore-hosts-take-different-points.md)
+- [A restored cluster took the number of an added ID server](bug-restore-shares-added-id-server.md)
 - [A restore took a stale point after a clock correction](bug-restore-takes-stale-point.md)
 - [Wide rows and held cursors crashed the proxy](bug-results-exhaust-proxy-memory.md)
 - [Rewriting a statement changed its outcome](bug-rewritten-statement-differs.md)
+- [Running nodes ignored the routing table after a loss of metadata](bug-routing-version-decreases.md)
+- [A row whose text exceeds 1 GB stops its bucket's move (open)](bug-row-text-exceeds-limit.md)
 - [ROLLBACK TO undid writes from before its savepoint](bug-savepoint-index-shift.md)
 - [Savepoints and locks differed from PostgreSQL's](bug-savepoint-locks.md)
+- [SKIP LOCKED on several shards skipped a free row, or made its UPDATE wait](bug-scattered-skip-locked.md)
 - [A moving bucket's second copy causes errors](bug-second-copy-causes-errors.md)
 - [A sequence repeated a value after a crash](bug-sequence-value-repeats.md)
+- [Bucket 0 never moved with thousands of sequences](bug-sequences-stop-home-move.md)
 - [A SERIALIZABLE transaction took its snapshot late](bug-serializable-snapshot-is-late.md)
 - [Stored values depended on the wrong settings](bug-settings-change-stored-values.md)
 - [A shared backend kept another client's state](bug-shared-backend-state.md)
@@ -226,12 +251,16 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A write after a slow read of the same busy table never ends (open)](bug-slow-read-before-write-never-ends.md)
 - [Five statements got another outcome than in PostgreSQL](bug-small-client-differences.md)
 - [DDL on one shard missed the rows after its transaction's snapshot](bug-snapshot-ddl-misses-rows.md)
+- [REPEATABLE READ found no row by a global key after another session's DDL](bug-snapshot-precedes-claims.md)
+- [Every event loop waited 3 s for a shard that had long been stopped](bug-snapshot-waits-for-stopped-shard.md)
 - [MERGE and writes inside WITH showed their steps](bug-split-writes.md)
 - [Clients decoded the wrong types after bucket 0 had moved](bug-stale-type-oids-after-home-move.md)
 - [Any server with a standby's name acknowledged commits for it](bug-standby-name-acknowledges.md)
+- [A standby that had followed a refused disk never rejoined](bug-standby-of-refused-disk.md)
 - [A statement was repeated, or reported as not applied, after it had had an effect](bug-statement-repeated-after-effect.md)
 - [EXECUTE and 'today' needed the home shard](bug-statements-need-home-shard.md)
-- [A crash during a transaction with over 64 subtransactions stops writes for 11 to 18 s](bug-subtransactions-delay-recovery.md)
+- [Steady DDL restarted a move forever](bug-steady-ddl-starves-move.md)
+- [A crash during a transaction with over 64 subtransactions stopped writes for 11 to 18 s](bug-subtransactions-delay-recovery.md)
 - [The supervisor lost track of nodes, or never restarted one](bug-supervisor-loses-nodes.md)
 - [A switchover failed REPEATABLE READ transactions](bug-switchover-fails-repeatable-read.md)
 - [Two switchovers without a write marked a healthy shard as stale](bug-switchover-refuses-healthy-shard.md)
@@ -243,7 +272,13 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Unsafe configurations started](bug-unsafe-configuration.md)
 - [Four fixes had no test (K24)](bug-untested-fixes.md)
 - [An untyped key was hashed as text](bug-untyped-key-argument.md)
+- [Unusual global unique keys accepted duplicates](bug-unusual-global-keys-accept-duplicates.md)
+- [DDL during an upgrade made a proxy refuse valid upserts](bug-upgrade-drops-write-rules.md)
+- [A failover or a repeated `restart` during an upgrade stopped a shard](bug-upgrade-promotes-old-agent.md)
 - [An upsert proposed another row's shard key](bug-upsert-proposes-other-shard-key.md)
+- [A subquery in an upsert saw the statement's earlier rows](bug-upsert-subquery-sees-earlier-rows.md)
+- [An upsert during a move updated the outdated copy, and was lost](bug-upsert-updates-outdated-copy.md)
+- [A server's setting could change what a function's names mean](bug-variable-conflict-setting.md)
 - [Waiting statements blocked moves](bug-waiting-statements-block-moves.md)
 - [A move's warm-up executed writes](bug-warm-up-executes-writes.md)
 - [Tests that were weakened or did not run (T1 to T4)](bug-weakened-tests.md)
