@@ -211,14 +211,19 @@ public final class InsertText {
     boolean hasWritingTrigger =
         rules != null
             && rules.triggers().stream().anyMatch(trigger -> !trigger.access().writes().isEmpty());
-    boolean isInSubquery = false;
+    // The depth of parentheses within the outermost open subquery, or 0 outside any.
+    int depth = 0;
     for (var cursor = new TokenCursor(text); !cursor.isAtEnd(); cursor.next()) {
-      isInSubquery |= cursor.isAtAny("select", "table");
-      if (isInSubquery
-          && (hasWritingTrigger
-              || cursor.peek().isIdentifier()
-                  && cursor.peek().value().equals(table.name().name())
-                  && !cursor.peek(1).is("."))) {
+      if (depth == 0) {
+        depth = cursor.isAtAny("select", "table") ? 1 : 0;
+      } else if (cursor.isAtAny("(", ")")) {
+        depth += cursor.isAt("(") ? 1 : -1;
+      } else if (cursor.peek().isIdentifier()
+          && cursor.peek().value().equals(table.name().name())
+          && !cursor.peek(1).is(".")) {
+        return true;
+      }
+      if (depth > 0 && hasWritingTrigger) {
         return true;
       }
     }

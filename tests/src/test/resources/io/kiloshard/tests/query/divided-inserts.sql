@@ -74,6 +74,7 @@ REFUSED INSERT INTO members (tenant, email, revision) VALUES (2, 'c', 0), (3, 'c
 INSERT INTO members (tenant, email, revision) VALUES (2, 'c', (SELECT count(*) FROM members)), (3, 'c', 0), (4, 'd', (SELECT count(*) FROM profiles)) ON CONFLICT (email) DO NOTHING
 INSERT INTO members (tenant, email, revision) VALUES (5, 'e', 0), (6, 'f', (SELECT count(*) FROM members)) ON CONFLICT (email) DO NOTHING
 SELECT tenant, email FROM members ORDER BY 1
+INSERT INTO members (tenant, email, revision) VALUES (10, 'i', 0), (11, 'i', 0) ON CONFLICT (email) DO NOTHING RETURNING (SELECT 1), email AS members
 CREATE FUNCTION record_signup() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO signups VALUES (NEW.tenant); RETURN NULL; END $$
 CREATE TRIGGER record_signup AFTER INSERT ON members FOR EACH ROW EXECUTE FUNCTION record_signup()
 REFUSED INSERT INTO members (tenant, email, revision) VALUES (7, 'g', 0), (8, 'g', 0), (9, 'h', (SELECT count(*) FROM signups)) ON CONFLICT (email) DO NOTHING

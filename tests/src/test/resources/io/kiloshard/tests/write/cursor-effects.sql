@@ -157,7 +157,14 @@ REFUSED FETCH 1 sorted
 ROLLBACK
 BEGIN
 DECLARE sorted CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
+CREATE TABLE unrelated (id int)
+FETCH 1 sorted
 TRUNCATE scales CASCADE
+REFUSED FETCH 1 sorted
+ROLLBACK
+BEGIN
+DECLARE sorted CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
+ALTER TABLE scales ALTER factor TYPE int USING factor + 1
 REFUSED FETCH 1 sorted
 ROLLBACK
 -- A WITH query that writes can be in parentheses.
