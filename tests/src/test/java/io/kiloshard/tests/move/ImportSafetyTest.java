@@ -194,7 +194,7 @@ class ImportSafetyTest {
   void cutoverFailsAfterAChangeOfATypeOrSequenceWhileItWaits() throws Exception {
     executeSql(
         source,
-        "CREATE TABLE parcels (id int PRIMARY KEY)",
+        "CREATE TABLE crates (id int PRIMARY KEY)",
         "CREATE DOMAIN weight AS int; CREATE TYPE size AS (width int); CREATE SEQUENCE labels");
     runImport("start");
     var undoStatements =
@@ -205,7 +205,7 @@ class ImportSafetyTest {
                 "ALTER TYPE size RENAME ATTRIBUTE height TO width",
             "ALTER SEQUENCE labels INCREMENT 2", "ALTER SEQUENCE labels INCREMENT 1");
     for (Map.Entry<String, String> change : undoStatements.entrySet()) {
-      Future<CommandResult> cutover = startCutoverBehind("DELETE FROM parcels");
+      Future<CommandResult> cutover = startCutoverBehind("DELETE FROM crates");
       executeSql(source, change.getKey());
       executeSql(application, "COMMIT");
 
