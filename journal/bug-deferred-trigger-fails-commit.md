@@ -20,6 +20,6 @@ is checked at such a trigger's INSERT.
 The test is `InterleavingTest.deferredTriggersKeepTheirOrderOnSeveralShards`.
 
 **Difference.** On several shards, such triggers still run first, and one that fires another runs it at once. PostgreSQL has no command that fires deferred triggers as COMMIT does, and SET CONSTRAINTS cannot
-separate a constraint's queued events from its new ones. `InterleavingTest.deferredCheckPrecedesALaterTriggerThatQueuesChecks` is expected to fail.
+separate a constraint's queued events from its new ones. `InterleavingTest.deferredCheckPrecedesALaterTriggerThatQueuesChecks` and `deferredTriggerThatAnotherQueuesRunsLastOnSeveralShards`, whose wrong rows a model tester found, are expected to fail.
 
 **Tests.** `InterleavingTest.deferredTriggerMayInsertAChildBeforeItsParent` and `deferredCheckPrecedesALaterTriggerOnSeveralShards`.

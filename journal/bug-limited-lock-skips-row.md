@@ -17,5 +17,6 @@ which keys it had locked. Each locked row now ends with its candidate's columns,
 evaluate the select list twice, and locking one at a time costs a round trip for each row. The test is `WaitingWriteTest.limitedLockOfSeveralRowsFindsAReusedKey`.
 
 **A gap.** Another model tester changed keys and made other rows match at the same time. A row that had begun to match took the position of the one with the new key, while a later row was already locked (26 of 461 runs).
-All candidates before a locked row are now locked too, and the merge applies the limit. The result is then that of [a later snapshot](bug-write-changes-later-rows.md), and the displaced row stays locked.
+The new keys before a locked row are now locked too, up to the limit, and the merge applies the limit. The result is then that of [a later snapshot](bug-write-changes-later-rows.md), and the displaced row stays locked.
 The test is `WaitingWriteTest.limitedLockSkipsNoRenumberedRowForALaterMatch`.
+At first every candidate before a locked row was locked. A model tester got 29 locks for LIMIT 3 when that row had moved to the end, or the query had no order (`limitedLockLocksNoSpareCandidate`).

@@ -37,6 +37,10 @@ final class LimitedLock {
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
   private final boolean skipsLockedRows;
   private final boolean hasImmutableKeys;
+
+  /** The limit on {@link #precedingCount}. A query without an order can have no gap. */
+  private final long maxPrecedingCount;
+
   private final Set<ByteBuffer> seenCandidates = new HashSet<>();
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
@@ -51,8 +55,9 @@ final class LimitedLock {
   private long missingCount;
 
   /**
-   * How many pending candidates sort before a locked row. They are locked even beyond the limit, or
-   * a row that has begun to match could displace one with a new key, and leave a gap in the result.
+   * How many new keys sort before a locked row and before all earlier candidates. They are locked
+   * even beyond the limit, or a row that has begun to match could displace one with a new key, and
+   * leave a gap in the result.
    */
   private int precedingCount;
 
@@ -72,6 +77,7 @@ final class LimitedLock {
       long rowCount,
       boolean skipsLockedRows,
       boolean hasImmutableKeys,
+      boolean isSorted,
       LongFunction<CompletableFuture<RowBatch>> candidateReader,
       LongFunction<CompletableFuture<RowBatch>> unvalidatedReader,
       Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
@@ -80,6 +86,7 @@ final class LimitedLock {
     this.rowLocker = rowLocker;
     this.skipsLockedRows = skipsLockedRows;
     this.hasImmutableKeys = hasImmutableKeys;
+    maxPrecedingCount = isSorted ? rowCount : 0;
     missingCount = rowCount;
     prefixLength = Math.min(rowCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
   }
@@ -179,17 +186,19 @@ final class LimitedLock {
               int[] foundBuckets = listBuckets(rows);
               seenCandidates.removeAll(pending);
               var kept = new RowBatchBuilder();
-              int keptCount = 0;
+              int leadingCount = 0;
+              boolean hasPassedPending = false;
               for (int index = 0; index < found.size(); index++) {
                 ByteBuffer row = found.get(index);
                 if (seenCandidates.contains(row)) {
-                  precedingCount = keptCount;
+                  precedingCount = (int) Math.min(leadingCount, maxPrecedingCount);
                 } else if ((pending.contains(row)
                         || candidateBuckets.contains(foundBuckets[index])
                             && isInKnownRange(found, index, pending))
                     && seenCandidates.add(row)) {
                   kept.appendRow(rows.data(), row.position());
-                  keptCount++;
+                  hasPassedPending |= pending.contains(row);
+                  leadingCount += hasPassedPending ? 0 : 1;
                 }
               }
               pendingCandidates = kept.build();

@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.MergeSortNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,6 +36,7 @@ record LockRowsOperator(
                     rows.getEnd(),
                     skipsLockedRows,
                     hasImmutableKeys,
+                    candidates.node().input() instanceof MergeSortNode,
                     count -> readCandidates(results, results.getContext(), count),
                     count ->
                         readCandidates(

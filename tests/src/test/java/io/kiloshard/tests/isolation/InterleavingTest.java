@@ -633,6 +633,37 @@ class InterleavingTest {
         .containsExactly(List.of("10"), List.of("10"));
   }
 
+  /** The first trigger queues a third, which must read the total of the second. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-deferred-trigger-fails-commit.md",
+      withExceptions = AssertionError.class)
+  void deferredTriggerThatAnotherQueuesRunsLastOnSeveralShards() throws SQLException {
+    String function =
+        "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE total int; BEGIN %s; RETURN NULL; END'";
+    String trigger =
+        "CREATE CONSTRAINT TRIGGER %1$s AFTER %2$s INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION %1$s()";
+    executeSql(
+        holder,
+        "CREATE TABLE invoices (id int) WITH (shard_key = 'id')",
+        "CREATE TABLE totals (id int, amount int) WITH (shard_key = 'id')",
+        "CREATE TABLE receipts (id int, amount int) WITH (shard_key = 'id')",
+        function.formatted("step_1", "INSERT INTO invoices (id) VALUES (NEW.id)"),
+        function.formatted("step_2", "INSERT INTO totals (id, amount) VALUES (NEW.id, 10)"),
+        function.formatted(
+            "step_3",
+            "SELECT amount INTO total FROM totals WHERE id = NEW.id; INSERT INTO receipts (id, amount) VALUES (NEW.id, total)"),
+        trigger.formatted("step_1", "UPDATE ON savings"),
+        trigger.formatted("step_2", "UPDATE ON savings"),
+        trigger.formatted("step_3", "INSERT ON invoices"),
+        "BEGIN",
+        Bank.formatUpdate("savings", firstKey, 1),
+        Bank.formatUpdate("savings", secondKey, 1),
+        "COMMIT");
+
+    assertThat(queryLong(holder, "SELECT count(*) FROM receipts WHERE amount = 10")).isEqualTo(2);
+  }
+
   private void checkOrderOfDeferredCheck(String parentConstraints) throws SQLException {
     executeSql(
         holder,

@@ -523,6 +523,32 @@ class WaitingWriteTest {
     assertThat(List.of(holderOutcome, rivalOutcome.get())).containsOnly("success");
   }
 
+  /** The holder removes the first candidate, and moves the second to the end of either order. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ORDER BY priority", ""})
+  void limitedLockLocksNoSpareCandidate(String order) throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int, line int, priority int, PRIMARY KEY (id, line)) WITH (shard_key = 'id')",
+        "INSERT INTO jobs SELECT %d, n, n FROM generate_series(1, 30) n".formatted(bank.getKey(0)),
+        "BEGIN",
+        "DELETE FROM jobs WHERE line = 1",
+        "UPDATE jobs SET priority = 99 WHERE line = 2");
+    var freeCount = new AtomicLong();
+    Future<?> query =
+        startWaiter(
+            connection -> {
+              executeSql(connection, "BEGIN", "SELECT FROM jobs " + order + " LIMIT 3 FOR UPDATE");
+              try (Connection other = bank.openConnection(0)) {
+                freeCount.set(queryRows(other, "SELECT FROM jobs FOR UPDATE SKIP LOCKED").size());
+              }
+            });
+    executeSql(holder, "COMMIT");
+    query.get();
+
+    assertThat(freeCount).hasValue(26);
+  }
+
   /** The row of priority 2 matches throughout. */
   @Test
   void limitedLockSkipsNoRenumberedRowForALaterMatch() throws Exception {
