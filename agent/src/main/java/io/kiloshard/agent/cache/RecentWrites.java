@@ -7,6 +7,8 @@ import io.kiloshard.pgwire.value.DataRows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * key touch different rows, so their commit order does not matter. Confined to the event loop.
  */
 final class RecentWrites {
-  static final int CAPACITY = 512;
+  /**
+   * Covers the writes that end while one waits in a full queue. With fewer, a backlog would turn
+   * every write into an invalidation, whose queries sustain the backlog.
+   */
+  static final int CAPACITY = 16_384;
 
   /** {@code keyHash} is that of the written row's last sort key, unless {@code format} is null. */
   private record Write(
@@ -23,34 +29,57 @@ final class RecentWrites {
   /** The newest write is first. */
   private final Deque<Write> writes = new ArrayDeque<>();
 
+  /** The same writes, in the same order. */
+  private final Map<Long, Deque<Write>> writesByPartition = new HashMap<>();
+
   /** The time of the last write that has been removed. */
   private long removedWriteTime;
 
   void recordWrite(long partitionHash, BucketSet buckets, @Nullable WrittenRow row, long time) {
     if (writes.size() == CAPACITY) {
-      removedWriteTime = writes.removeLast().time();
+      removeOldestWrite();
     }
-    writes.addFirst(
+    Write write =
         row != null && row.format().projection().hasCanonicalLastKey()
             ? new Write(time, partitionHash, buckets, row.format(), hashLastKey(row))
-            : new Write(time, partitionHash, buckets, null, 0));
+            : new Write(time, partitionHash, buckets, null, 0);
+    writes.addFirst(write);
+    writesByPartition.computeIfAbsent(partitionHash, _ -> new ArrayDeque<>(1)).addFirst(write);
+  }
+
+  private void removeOldestWrite() {
+    Write oldest = writes.removeLast();
+    removedWriteTime = oldest.time();
+    writesByPartition.computeIfPresent(
+        oldest.partitionHash(),
+        (_, partitionWrites) -> {
+          partitionWrites.removeLast();
+          return partitionWrites.isEmpty() ? null : partitionWrites;
+        });
   }
 
   /**
    * Tests whether a write that was recorded after {@code startTime} may have touched {@code row}.
    */
   boolean mayConflict(long partitionHash, BucketSet buckets, WrittenRow row, long startTime) {
-    for (Write write : writes) {
+    if (removedWriteTime > startTime) {
+      return true;
+    }
+    Deque<Write> partitionWrites = writesByPartition.get(partitionHash);
+    if (partitionWrites == null) {
+      return false;
+    }
+    int keyHash = hashLastKey(row);
+    for (Write write : partitionWrites) {
       if (write.time() <= startTime) {
         break;
       }
-      if (write.partitionHash() == partitionHash
-          && write.buckets().intersects(buckets)
-          && (!row.format().equals(write.format()) || write.keyHash() == hashLastKey(row))) {
+      if (write.buckets().intersects(buckets)
+          && (!row.format().equals(write.format()) || write.keyHash() == keyHash)) {
         return true;
       }
     }
-    return removedWriteTime > startTime;
+    return false;
   }
 
   private static int hashLastKey(WrittenRow row) {

@@ -43,6 +43,27 @@ class RecentWritesTest {
   }
 
   @Test
+  void writeThatWaitedInAFullQueueConflictsOnlyWithItsOwnRow() {
+    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(6, true), 1);
+    for (int time = 2; time <= 16_000; time++) {
+      writes.recordWrite(PARTITION_HASH + time % 100, BucketSet.of(1), createRow(8, true), time);
+    }
+
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), 0))
+        .isFalse();
+    assertLastConflict(createRow(6, true), 1);
+  }
+
+  @Test
+  void evictionKeepsTheNewerWritesOfAPartition() {
+    for (int time = 1; time <= RecentWrites.CAPACITY + 1; time++) {
+      writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(time <= 3 ? 7 : 8, true), time);
+    }
+
+    assertLastConflict(createRow(7, true), 3);
+  }
+
+  @Test
   void treatsAForgottenWriteAsAConflict() {
     for (int time = 1; time <= RecentWrites.CAPACITY + 1; time++) {
       writes.recordWrite(PARTITION_HASH + 1, BucketSet.of(2), null, time);
