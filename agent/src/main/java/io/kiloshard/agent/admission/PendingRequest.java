@@ -20,6 +20,9 @@ public sealed class PendingRequest permits PendingStatement {
   /** The size of the SQL, parameters and COPY data. */
   long inputBytes;
 
+  /** Whether it counts against the registry's limits for the waiters for rows. */
+  boolean waitsForRow;
+
   /** Whether a backend has the request. Only the end of that exchange may then finish it. */
   public boolean running;
 

@@ -18,6 +18,11 @@ public final class RequestRegistry {
   /** Bulk requests have their own limit, so that they cause no refusal of others. */
   private long bulkRequestBytes;
 
+  /** Those that wait for a row have their own limits too, since their wait has no timeout. */
+  private int rowWaiterCount;
+
+  private long rowWaiterBytes;
+
   /** The statements that PostgreSQL has run successfully. */
   public long completedStatementCount;
 
@@ -34,6 +39,7 @@ public final class RequestRegistry {
   }
 
   void removeRequest(PendingRequest request) {
+    endRowWait(request);
     addBytes(-request.inputBytes);
     PendingRequest last = requests.removeLast();
     if (last.registryIndex != request.registryIndex) {
@@ -43,7 +49,32 @@ public final class RequestRegistry {
   }
 
   public boolean isFull() {
-    return requests.size() >= MAX_REQUEST_COUNT || requestBytes >= MAX_REQUEST_BYTES;
+    return requests.size() - rowWaiterCount >= MAX_REQUEST_COUNT
+        || requestBytes - rowWaiterBytes >= MAX_REQUEST_BYTES;
+  }
+
+  /** Counts {@code request} as a waiter for a row, or returns false if there are too many. */
+  boolean tryBeginRowWait(PendingRequest request) {
+    if (rowWaiterCount >= MAX_REQUEST_COUNT || rowWaiterBytes >= MAX_REQUEST_BYTES) {
+      return false;
+    }
+    setRowWait(request, true);
+    return true;
+  }
+
+  void endRowWait(PendingRequest request) {
+    setRowWait(request, false);
+  }
+
+  private void setRowWait(PendingRequest request, boolean waitsForRow) {
+    if (request.waitsForRow != waitsForRow) {
+      request.waitsForRow = waitsForRow;
+      int delta = waitsForRow ? 1 : -1;
+      rowWaiterCount += delta;
+      if (request.inputBytes < ShardConnection.BULK_REQUEST_BYTES) {
+        rowWaiterBytes += delta * request.inputBytes;
+      }
+    }
   }
 
   public boolean admitsBulkRequests() {

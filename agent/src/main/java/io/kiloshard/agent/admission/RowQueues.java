@@ -14,7 +14,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import io.kiloshard.core.error.SqlException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,13 +67,22 @@ public final class RowQueues {
   }
 
   private final Host host;
+  private final RequestRegistry requests;
+  private final Supplier<SqlException> overloadError;
   private final Map<RowKey, RowQueue> queues = new HashMap<>();
   private final List<PendingStatement> unqueuedWaiters = new ArrayList<>();
   private final int maxUnqueuedCount;
   private int probeCount;
 
-  public RowQueues(Host host, int maxUnqueuedCount) {
+  /** {@code overloadError} creates the error for a waiter beyond the limits of {@code requests}. */
+  public RowQueues(
+      Host host,
+      RequestRegistry requests,
+      Supplier<SqlException> overloadError,
+      int maxUnqueuedCount) {
     this.host = host;
+    this.requests = requests;
+    this.overloadError = overloadError;
     this.maxUnqueuedCount = maxUnqueuedCount;
   }
 
@@ -125,24 +136,25 @@ public final class RowQueues {
   private void startProbes() {
     while (probeCount < MAX_PROBE_COUNT) {
       long nowNanos = System.nanoTime();
-      Optional<Waiter> unprobed =
+      Optional<RowQueue> stalled =
           queues.values().stream()
-              .filter(queue -> queue.isStalled(nowNanos))
-              .flatMap(queue -> queue.waiters.stream())
-              .filter(waiter -> waiter.probe == null)
+              .filter(queue -> !queue.unprobedWaiters.isEmpty() && queue.isStalled(nowNanos))
               .findFirst();
-      if (unprobed.isEmpty()) {
+      if (stalled.isEmpty()) {
         return;
       }
       probeCount++;
-      unprobed
-          .get()
-          .startProbe()
-          .thenRun(
-              () -> {
-                probeCount--;
-                startProbes();
-              });
+      CompletableFuture<Void> probe = stalled.get().unprobedWaiters.getFirst().startProbe();
+      if (probe.isDone()) {
+        // A recursive call for each of thousands of waiters would overflow the stack.
+        probeCount--;
+      } else {
+        probe.thenRun(
+            () -> {
+              probeCount--;
+              startProbes();
+            });
+      }
     }
   }
 
@@ -223,6 +235,8 @@ public final class RowQueues {
       if (!queue.waiters.remove(this)) {
         return;
       }
+      queue.unprobedWaiters.remove(this);
+      requests.endRowWait(statement);
       queue.unbatchableCount -= canJoinBatch ? 0 : 1;
       if (lockTimer != null) {
         lockTimer.cancel(false);
@@ -236,6 +250,7 @@ public final class RowQueues {
 
     private CompletableFuture<Void> startProbe() {
       if (probe == null) {
+        queue.unprobedWaiters.remove(this);
         probe =
             host.probeLock(statement)
                 .thenAccept(
@@ -265,6 +280,7 @@ public final class RowQueues {
   private final class RowQueue {
     final RowKey key;
     final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
+    final LinkedHashSet<Waiter> unprobedWaiters = new LinkedHashSet<>();
     @Nullable Waiter head;
 
     /** Each has a higher priority for backends than the one before it. */
@@ -287,6 +303,7 @@ public final class RowQueues {
 
     void addWaiter(Waiter waiter) {
       waiters.add(waiter);
+      unprobedWaiters.add(waiter);
       unbatchableCount += waiter.canJoinBatch ? 0 : 1;
       waiter.statement.rowWaiter = waiter;
       if (head != null) {
@@ -295,6 +312,9 @@ public final class RowQueues {
         waiter.lockTimer = host.scheduleLockTimeout(waiter.statement, waiter::failIfBlocked);
       }
       startHead();
+      if (waiters.contains(waiter) && !requests.tryBeginRowWait(waiter.statement)) {
+        waiter.statement.abort(overloadError.get());
+      }
     }
 
     void endTurn(Waiter holder, boolean isRowFree) {

@@ -49,6 +49,12 @@ public record ShardResources(
 
   /** Counts a rejected statement and returns its error. */
   public SqlException createOverloadError(String condition) {
+    return createOverloadError(runtime, metrics, condition);
+  }
+
+  /** The same, for a component that is created before the resources. */
+  public static SqlException createOverloadError(
+      ShardRuntime runtime, ShardMetrics metrics, String condition) {
     metrics.rejectedStatements.increment();
     return new SqlException(SqlState.OVERLOADED, runtime.getInfo().name() + " " + condition);
   }

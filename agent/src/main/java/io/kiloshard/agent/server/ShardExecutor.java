@@ -124,6 +124,7 @@ public final class ShardExecutor {
     witness.checkShard(runtime, commitCounter);
     InheritedTransactions inherited = runtime.withConnection(InheritedTransactions::load);
     var metrics = new ShardMetrics(runtime);
+    var requests = new RequestRegistry();
     var resources =
         new ShardResources(
             runtime,
@@ -131,9 +132,13 @@ public final class ShardExecutor {
             new CatalogBarrier(runtime, pool, pageCache),
             commitCounter,
             witness,
-            new RequestRegistry(),
+            requests,
             new RowQueues(
                 new LockProbe(pool, runtime.getEventLoop()),
+                requests,
+                () ->
+                    ShardResources.createOverloadError(
+                        runtime, metrics, "has too many statements waiting for rows"),
                 runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS) / 6),
             new SnapshotProbes(pool, runtime.getEventLoop()),
             metrics,
@@ -417,7 +422,10 @@ public final class ShardExecutor {
       return;
     }
     shard.metrics().recordStatement(request.buckets());
-    if (shard.requests().isFull() && !AdvisoryLockCalls.isCheck(request.call().statement())) {
+    Participation participation = request.transaction();
+    if (shard.requests().isFull()
+        && !AdvisoryLockCalls.isCheck(request.call().statement())
+        && !(participation != null && transactions.isIdle(participation.id()))) {
       replySink.accept(new Failed(shard.createOverloadError("has too many pending requests")));
       return;
     }
@@ -432,7 +440,6 @@ public final class ShardExecutor {
                     getProfile(request.call().statement()),
                     describeOnly,
                     replySink));
-    Participation participation = request.transaction();
     if (participation != null) {
       transactions.executeStatement(statement, participation);
     } else {

@@ -95,6 +95,12 @@ public final class TransactionTable implements TransactionControl {
     return parts.listParts().stream().anyMatch(transaction -> transaction.isOpenIn(sessionId));
   }
 
+  /** Whether the transaction has begun on this shard, and has no request in progress. */
+  public boolean isIdle(TransactionId id) {
+    Transaction transaction = parts.findPart(id);
+    return transaction != null && transaction.getCurrentRequest() == null;
+  }
+
   public boolean contains(TransactionId id) {
     return parts.findPart(id) != null;
   }

@@ -25,6 +25,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.RowTarget;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +40,19 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest extends AgentFixture {
   private static final String UPDATE = "UPDATE items SET amount = amount + 1";
+  private static final List<TableName> ITEMS = List.of(new TableName("public", "items"));
+  private static final RowTarget ROW =
+      new RowTarget(
+          ITEMS.getFirst(),
+          "items_pkey",
+          List.of(new RowTarget.KeyOperand(TypeOids.INT4, RowTarget.Operand.ofConstant("1"))),
+          List.of(),
+          List.of());
+  private static final ShardCall INCREMENT =
+      new ShardCall(
+          ShardStatement.of(Access.BATCHED_WRITE, UPDATE + " WHERE id = 1")
+              .withEffects(new Effects(ITEMS, ITEMS, Set.of(), ROW)),
+          Parameters.EMPTY);
   private static final ShardCall COPY =
       new ShardCall(
           ShardStatement.of(Access.WRITE, "COPY items (id) FROM STDIN"),
@@ -60,6 +80,49 @@ class OverloadTest extends AgentFixture {
     assertThat(counts.keySet()).isSubsetOf("UPDATE 1", SqlState.OVERLOADED);
     assertThat(proxy.runRead("SELECT amount FROM items"))
         .isEqualTo(counts.getOrDefault("UPDATE 1", 0L).toString());
+  }
+
+  @Test
+  void waitersForOneRowCauseNoRejectionOfOtherStatements() throws SQLException {
+    Participation holder = TestProxy.createTransaction();
+    List<CompletableFuture<ShardReply>> replies = queueBehind(holder, 17_000);
+
+    assertThat(proxy.runRead("SELECT 7")).isEqualTo("7");
+    assertThat(proxy.runWrite(TestProxy.createTransaction(), "SELECT 8")).isEqualTo("8");
+    assertThat(replies.subList(0, 16_384)).noneMatch(CompletableFuture::isDone);
+
+    proxy.runStep(holder, ShardRequest.Step.COMMIT);
+    long appliedCount = countReplies(replies).get("UPDATE 1");
+    assertThat(appliedCount).isGreaterThanOrEqualTo(16_384);
+    assertThat(proxy.runRead("SELECT amount FROM items")).isEqualTo("" + (appliedCount + 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-row-waiters-fill-shard.md",
+      withExceptions = AssertionError.class)
+  void everyWaiterForARowIsServed() throws SQLException {
+    Participation holder = TestProxy.createTransaction();
+    List<CompletableFuture<ShardReply>> replies = queueBehind(holder, 17_000);
+    proxy.runStep(holder, ShardRequest.Step.COMMIT);
+
+    assertThat(countReplies(replies)).doesNotContainKey(SqlState.OVERLOADED);
+  }
+
+  @Test
+  void fullShardRunsTheNextStatementOfAnOpenTransaction() {
+    Participation holder = TestProxy.createTransaction();
+    proxy.runWrite(holder, "LOCK TABLE items");
+    List<CompletableFuture<ShardReply>> replies =
+        IntStream.range(0, 17_000)
+            .mapToObj(_ -> proxy.sendStatement(null, Access.BATCHED_WRITE, UPDATE))
+            .toList();
+    assertThat(TestProxy.awaitText(replies.getLast())).isEqualTo(SqlState.OVERLOADED);
+
+    assertThat(proxy.runWrite(holder, "SELECT 7")).isEqualTo("7");
+
+    proxy.runStep(holder, ShardRequest.Step.ROLLBACK);
+    replies.forEach(CompletableFuture::join);
   }
 
   @Test
@@ -258,6 +321,23 @@ class OverloadTest extends AgentFixture {
                                 agent.getContext(), agent.getRuntime().getEventLoop())
                             .pendingCount()))
         .isZero();
+  }
+
+  /** Locks a row in {@code holder}. Returns once the agent has {@code count} updates of that row. */
+  private List<CompletableFuture<ShardReply>> queueBehind(Participation holder, int count) throws SQLException {
+    proxy.runWrite("INSERT INTO items VALUES (1)");
+    proxy.sendCall(holder, INCREMENT).join();
+    var replies = new ArrayList<CompletableFuture<ShardReply>>();
+    replies.add(proxy.sendCall(null, INCREMENT));
+    agent.waitForBackends(1, WAITS_FOR_LOCK);
+    while (replies.size() < count) {
+      replies.add(proxy.sendCall(null, INCREMENT));
+      if (replies.size() % 1000 == 0) {
+        // Statements reach their row's queue through that of the batches.
+        proxy.sendStatement(null, Access.BATCHED_WRITE, "SELECT 1").join();
+      }
+    }
+    return replies;
   }
 
   private static Map<String, Long> countReplies(List<CompletableFuture<ShardReply>> replies) {
