@@ -1,6 +1,7 @@
 package io.kiloshard.agent.admission;
 
 import io.kiloshard.agent.backend.BackendPool.Purpose;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.ShardRequest.Participation;
@@ -14,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import io.kiloshard.core.error.SqlException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

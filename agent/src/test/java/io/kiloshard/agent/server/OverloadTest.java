@@ -7,13 +7,18 @@ import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.testing.Polling;
@@ -25,18 +30,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.core.shard.Effects;
-import io.kiloshard.core.shard.RowTarget;
-import io.kiloshard.core.shard.ShardRequest.Participation;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverloadTest extends AgentFixture {
   private static final String UPDATE = "UPDATE items SET amount = amount + 1";
@@ -323,8 +323,11 @@ class OverloadTest extends AgentFixture {
         .isZero();
   }
 
-  /** Locks a row in {@code holder}. Returns once the agent has {@code count} updates of that row. */
-  private List<CompletableFuture<ShardReply>> queueBehind(Participation holder, int count) throws SQLException {
+  /**
+   * Locks a row in {@code holder}. Returns once the agent has {@code count} updates of that row.
+   */
+  private List<CompletableFuture<ShardReply>> queueBehind(Participation holder, int count)
+      throws SQLException {
     proxy.runWrite("INSERT INTO items VALUES (1)");
     proxy.sendCall(holder, INCREMENT).join();
     var replies = new ArrayList<CompletableFuture<ShardReply>>();
