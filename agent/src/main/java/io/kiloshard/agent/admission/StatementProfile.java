@@ -33,7 +33,7 @@ public final class StatementProfile {
   public final TableSet listedTables;
 
   /** The tables that the statement writes or locks. Never empty unless it only reads. */
-  final TableSet writtenTables;
+  public final TableSet writtenTables;
 
   final boolean batchable;
 

@@ -12,7 +12,6 @@ import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.pacing.ReportQueue;
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
@@ -30,7 +29,6 @@ import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,17 +52,6 @@ final class PinnedBackend {
       Command.createStatement("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
   private static final ShardStatement SKIP_FLUSH =
       Command.createStatement("SET LOCAL synchronous_commit = off");
-  private static final ShardStatement CHECK_CONSTRAINTS =
-      Command.createStatement("SET CONSTRAINTS ALL IMMEDIATE");
-  private static final ShardStatement SELECT_TRIGGERS =
-      Command.createStatement(
-          """
-          SELECT DISTINCT pg_catalog.format('%I.%I', n.nspname, c.conname)
-            FROM pg_catalog.pg_constraint c
-            JOIN pg_catalog.pg_namespace n ON n.oid OPERATOR(pg_catalog.=) c.connamespace
-           WHERE pg_catalog.concat(n.nspname, '.', c.conname) OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.text[])
-             AND pg_catalog.has_schema_privilege(n.oid, 'USAGE')
-          """);
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
 
   /**
@@ -79,7 +66,8 @@ final class PinnedBackend {
   private static final Set<String> SNAPSHOT_IMPORT_ROUTINES =
       Set.of("ImportSnapshot", "SetTransactionSnapshot");
 
-  private record Lease(Backend backend, TransactionSettings settings, Portals portals) {}
+  private record Lease(
+      Backend backend, TransactionSettings settings, Portals portals, DeferredChecks checks) {}
 
   private final ShardResources shard;
   private @Nullable Lease lease;
@@ -219,7 +207,8 @@ final class PinnedBackend {
                   new Lease(
                       backend,
                       new TransactionSettings(backend),
-                      new Portals(shard.runtime().getAgent().getSpoolStorage()));
+                      new Portals(shard.runtime().getAgent().getSpoolStorage()),
+                      new DeferredChecks());
               return lease;
             });
   }
@@ -241,45 +230,27 @@ final class PinnedBackend {
 
   /**
    * Runs the deferred constraint checks, which may wait for locks. A failure fails the transaction.
-   *
-   * @param writingTriggers run first, while the checks of their own writes are still deferred
    */
-  CompletableFuture<@Nullable SqlException> checkConstraints(
-      PendingRequest request, List<String> writingTriggers) {
+  CompletableFuture<@Nullable SqlException> checkConstraints(PendingRequest request) {
     if (lease == null || !lease.backend().isInValidTransaction()) {
       return CompletableFuture.completedFuture(null);
     }
     Backend backend = lease.backend();
-    if (writingTriggers.isEmpty()) {
-      return runChecks(backend, request, List.of());
-    }
-    // The transaction may have dropped a trigger, or lack the privilege to name it.
-    var query =
-        new Command(
-            SELECT_TRIGGERS, Parameters.ofText(SqlText.formatArray(writingTriggers.stream())));
-    return runCancellable(backend, request, List.of(query))
-        .thenCompose(
-            outcome ->
-                outcome.error() != null
-                    ? CompletableFuture.completedFuture(findError(request, outcome))
-                    : runChecks(
-                        backend,
-                        request,
-                        query.getRows().decodeRows().stream()
-                            .map(row -> new String(row[0], StandardCharsets.UTF_8))
-                            .toList()));
+    return lease
+        .checks()
+        .runChecks(
+            commands ->
+                request.abortError != null
+                    ? CompletableFuture.completedFuture(new Outcome(0, request.abortError))
+                    : runCancellable(backend, request, commands))
+        .thenApply(outcome -> findError(request, outcome));
   }
 
-  private static CompletableFuture<@Nullable SqlException> runChecks(
-      Backend backend, PendingRequest request, List<String> firstNames) {
-    var commands = new ArrayList<Command>();
-    if (!firstNames.isEmpty()) {
-      commands.add(
-          Command.ofUnprepared("SET CONSTRAINTS " + String.join(", ", firstNames) + " IMMEDIATE"));
+  /** Must be called with the reply to each statement of a transaction block that has succeeded. */
+  void recordReply(PendingStatement statement, Completed reply) {
+    if (lease != null) {
+      lease.checks().recordReply(statement.request, reply);
     }
-    commands.add(new Command(CHECK_CONSTRAINTS));
-    return runCancellable(backend, request, commands)
-        .thenApply(outcome -> findError(request, outcome));
   }
 
   void closePortal(int portalId) {
@@ -406,6 +377,9 @@ final class PinnedBackend {
       }
       commands.add(Command.ofUnprepared("SET TRANSACTION SNAPSHOT '" + snapshotName + "'"));
     }
+    if (mayQueueWritingTrigger(statement)) {
+      hasWritten |= current.checks().appendMarker(commands);
+    }
     if (statement.mayWrite() && statement.awaitsSnapshot()) {
       boolean isFirstWrite =
           !hasWritten && !statement.profile.statement.effects().hasFlag(Effects.Flag.CALLS_NEXTVAL);
@@ -493,6 +467,18 @@ final class PinnedBackend {
               SqlException error = findError(statement, outcome);
               return error != null ? new Failed(error) : statement.createReply(command, 0);
             });
+  }
+
+  /** The shard's catalog lacks the triggers that the transaction itself has created. */
+  private boolean mayQueueWritingTrigger(PendingStatement statement) {
+    Effects effects = statement.profile.statement.effects();
+    return (statement.getAccess() == Access.WRITE || statement.getAccess() == Access.BATCHED_WRITE)
+        && !effects.hasFlag(Effects.Flag.LOCKS_TABLES)
+        && ((hasRunDdl && (effects.hasFlag(Effects.Flag.PLANNED) || statement.isCopy()))
+            || shard
+                .deferrableTables()
+                .findWithWritingTrigger(shard.runtime().getCatalog())
+                .intersects(statement.profile.writtenTables));
   }
 
   /** Returns false if a function may have the types that another client's search path gave it. */

@@ -15,12 +15,10 @@ import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.runtime.TransactionControl;
-import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
-import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
@@ -410,21 +408,18 @@ public final class Transaction extends TransactionPart {
 
   private CompletableFuture<@Nullable SqlException> checkConstraints(
       PendingRequest request, boolean isAwaited) {
-    Catalog catalog = shard.runtime().getCatalog();
-    TableSet written = writes.getUnion().tables();
-    DeferrableTables deferrable = shard.deferrableTables();
-    boolean hasChecks = deferrable.find(catalog).intersects(written);
-    List<String> writingTriggers =
-        hasChecks ? deferrable.listWritingTriggers(catalog, written) : List.of();
+    boolean hasChecks =
+        shard
+            .deferrableTables()
+            .find(shard.runtime().getCatalog())
+            .intersects(writes.getUnion().tables());
     boolean needsCheck =
         !hasCheckedConstraints
-            && (isAwaited
-                ? hasChecks || changesCatalog
-                : hasChecks && !changesCatalog && writingTriggers.isEmpty());
+            && (isAwaited ? hasChecks || changesCatalog : hasChecks && !changesCatalog);
     hasCheckedConstraints |= needsCheck;
     return needsCheck
         ? backend
-            .checkConstraints(request, writingTriggers)
+            .checkConstraints(request)
             .thenApply(
                 error ->
                     error == null
@@ -598,6 +593,9 @@ public final class Transaction extends TransactionPart {
         command,
         (reply, stale) -> {
           if (!stale) {
+            if (reply instanceof Completed completed) {
+              backend.recordReply(statement, completed);
+            }
             Participation participation = statement.request.transaction();
             if (participation != null
                 && participation.cutId() != 0

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.command;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
@@ -31,13 +32,7 @@ final class SettingParser {
       return new Command.SetTransaction(TransactionModes.parse(cursor));
     }
     if (cursor.acceptTokens("constraints")) {
-      do {
-        cursor.expectQualifiedName();
-      } while (cursor.acceptTokens(","));
-      if (!cursor.acceptTokens("deferred")) {
-        cursor.expectTokens("immediate");
-      }
-      return new Command.SetConstraints(cursor.getSql());
+      return parseSetConstraints(cursor);
     }
     String name = parseKeywordName(cursor);
     if (name == null) {
@@ -121,5 +116,25 @@ final class SettingParser {
     }
     cursor.acceptAny("+", "-");
     return (token.is("-") ? "-" : "") + cursor.expectValue(TokenKind.NUMBER);
+  }
+
+  /** The text is canonical, because a shard repeats the command only if it has no other token. */
+  private static Command parseSetConstraints(TokenCursor cursor) {
+    var names = new StringJoiner(", ");
+    if (cursor.acceptTokens("all")) {
+      names.add("ALL");
+    } else {
+      do {
+        names.add(
+            String.join(
+                ".", cursor.expectQualifiedName().stream().map(SqlText::quoteIdentifier).toList()));
+      } while (cursor.acceptTokens(","));
+    }
+    boolean isDeferred = cursor.acceptTokens("deferred");
+    if (!isDeferred) {
+      cursor.expectTokens("immediate");
+    }
+    return new Command.SetConstraints(
+        "SET CONSTRAINTS " + names + (isDeferred ? " DEFERRED" : " IMMEDIATE"));
   }
 }

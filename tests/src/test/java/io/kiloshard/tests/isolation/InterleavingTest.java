@@ -603,9 +603,6 @@ class InterleavingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-deferred-trigger-fails-commit.md",
-      withExceptions = AssertionError.class)
   void deferredCheckPrecedesALaterTriggerThatQueuesChecks() throws SQLException {
     checkOrderOfDeferredCheck("PRIMARY KEY REFERENCES accounts INITIALLY DEFERRED");
   }
@@ -635,9 +632,6 @@ class InterleavingTest {
 
   /** The first trigger queues a third, which must read the total of the second. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-deferred-trigger-fails-commit.md",
-      withExceptions = AssertionError.class)
   void deferredTriggerThatAnotherQueuesRunsLastOnSeveralShards() throws SQLException {
     String function =
         "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE total int; BEGIN %s; RETURN NULL; END'";

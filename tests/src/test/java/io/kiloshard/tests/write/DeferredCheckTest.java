@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** A deferred foreign key check that waits for a row behaves like any other wait for a row. */
@@ -102,9 +101,6 @@ class DeferredCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-deferred-check-inside-commit.md",
-      withExceptions = AssertionError.class)
   void cancelRequestEndsTheWaitBesideADeferredTriggerThatWrites() throws SQLException {
     checkCancelRequest(
         "CONSTRAINT TRIGGER touch AFTER INSERT ON deferred_entries INITIALLY DEFERRED");

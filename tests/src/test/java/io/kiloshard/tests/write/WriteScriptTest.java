@@ -14,6 +14,7 @@ class WriteScriptTest {
         "copy-values",
         "session-settings",
         "cursor-effects",
+        "deferred-triggers",
         "copy-freeze"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
