@@ -306,6 +306,11 @@ public final class SessionGateway extends RoutingGateway {
         : executeOnShards(outdatedIds, APPLY_SETTINGS.withFetchSize(1));
   }
 
+  /** See {@link Transaction#getWrittenTables}. */
+  public TableSet getWrittenTables() {
+    return transaction == null ? TableSet.EMPTY : transaction.getWrittenTables();
+  }
+
   /** See {@link Transaction#takeChangedTables}. */
   public TableSet takeChangedTables() {
     return transaction == null ? TableSet.EMPTY : transaction.takeChangedTables();

@@ -62,8 +62,19 @@ final class CursorCommands {
     var portal =
         new Portal(session, statement, parameters.withResultFormats(format), command.isHoldable());
     portal.register(command.name());
+    if (session.isInTransactionBlock() && needsNoSnapshot(statement.getText(), analysis)) {
+      // As in PostgreSQL, the first FETCH evaluates the calls.
+      return session.getGateway().takeSnapshot().thenApply(_ -> Result.ofCommand("DECLARE CURSOR"));
+    }
     // The query starts now, because a cursor must not see later changes.
     return portal.readRows(0, "FETCH").thenApply(_ -> Result.ofCommand("DECLARE CURSOR"));
+  }
+
+  /** Tests for a query without tables whose calls use state that the proxy holds. */
+  private static boolean needsNoSnapshot(StatementText text, Analysis analysis) {
+    return (!text.sessionCalls().isEmpty() || text.mayReadProxySetting())
+        && analysis.root().getSubtreeSources().isEmpty()
+        && !analysis.routineCalls().readsTables();
   }
 
   static boolean hasSideEffects(Analysis analysis) {

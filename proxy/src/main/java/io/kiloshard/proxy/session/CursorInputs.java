@@ -53,6 +53,10 @@ final class CursorInputs {
   private final Catalog catalog;
   private final List<String> searchPath;
   private final Map<String, String> startValues;
+
+  /** The values that the query's text has received from the proxy. */
+  private final Map<String, @Nullable String> suppliedValues;
+
   private final OpenPortals portals;
   private TableSet changedTables = TableSet.EMPTY;
   private @Nullable Analysis analysis;
@@ -67,6 +71,7 @@ final class CursorInputs {
     searchPath = session.getSearchPath();
     startValues = getShardValues(session);
     acceptedValues = startValues;
+    suppliedValues = SettingCalls.findReadValues(session, text);
     portals = session.getGateway().getOpenPortals();
   }
 
@@ -81,10 +86,16 @@ final class CursorInputs {
 
   /** Returns the 0A000 error for a change that the unread rows would miss, or null. */
   @Nullable SqlException findMissedChange(Session session) {
+    for (var entry : suppliedValues.entrySet()) {
+      if (!Objects.equals(entry.getValue(), SettingCommands.findLocalValue(session, entry.getKey()))
+          && getAnalysis().writes().isEmpty()) {
+        return createSettingError(entry.getKey());
+      }
+    }
     Map<String, String> values = getShardValues(session);
     if (portals.evaluatesOnDemand()
         || changedTables.isEmpty() && values.equals(acceptedValues)
-        || !text.isQuery()) {
+        || !text.isQuery() && text.sessionCalls().isEmpty()) {
       return null;
     }
     Analysis query = getAnalysis();
@@ -105,9 +116,7 @@ final class CursorInputs {
             .filter(name -> readsSetting(query, name))
             .toList();
     if (!names.isEmpty()) {
-      return createError(
-          "a change of parameter \"" + names.getFirst() + "\", which its expressions can read",
-          "Set the parameter before the cursor is opened, or restore its value before the fetch.");
+      return createSettingError(names.getFirst());
     }
     changedTables = TableSet.EMPTY;
     acceptedValues = values;
@@ -203,6 +212,12 @@ final class CursorInputs {
   /** A rollback leaves a custom parameter defined, with its default. */
   private static @Nullable String findValue(Map<String, String> values, String name) {
     return SessionSettings.DEFAULT_VALUE.equals(values.get(name)) ? null : values.get(name);
+  }
+
+  private static SqlException createSettingError(String name) {
+    return createError(
+        "a change of parameter \"" + name + "\", which its expressions can read",
+        "Set the parameter before the cursor is opened, or restore its value before the fetch.");
   }
 
   private static SqlException createError(String change, String hint) {

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.sql.rewrite.ViewExpander;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.Analysis;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -57,6 +60,9 @@ public final class Portal {
 
   /** The error of each fetch, if the rows that a commit has kept are outdated. */
   private @Nullable SqlException missedChange;
+
+  /** The transaction's change count at a Bind that could not start the query, and otherwise null. */
+  private @Nullable Long bindChangeCount;
 
   private boolean isDetached;
   private RowBatch bufferedRows = RowBatch.EMPTY;
@@ -129,18 +135,32 @@ public final class Portal {
     }
     session.getTransaction().admitStatement(text, false);
     return readRows(0, "FETCH")
-        .handle(
-            (_, failure) -> {
-              if (failure == null) {
-                return true;
-              }
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure -> {
               SqlException error = SqlException.from(failure);
               if (!(error instanceof PartialFetchException)) {
                 throw error;
               }
               state = State.NEW;
-              return false;
+              bindChangeCount = session.getGateway().markEffects().transactionChangeCount();
+              return session.getGateway().takeSnapshot().thenApply(_ -> false);
             });
+  }
+
+  /** Throws 0A000 if the query would see a write that has followed its Bind. */
+  private void checkWritesSinceBind() {
+    if (bindChangeCount == null
+        || bindChangeCount == session.getGateway().markEffects().transactionChangeCount()) {
+      return;
+    }
+    Analysis query =
+        ViewExpander.analyzeExpansion(statement.analyzeText(session), session.getSearchPath());
+    if (new EffectAnalyzer(query).findStatementEffects().getAccessedTables().intersects(session.getGateway().getWrittenTables())) {
+      throw SqlException.unsupported(
+          "a write between the Bind and the first Execute of a query on its table is not supported across shards, if the query locks rows with LIMIT, or locks rows or calls nextval in a subquery",
+          "Fetch the cursor's rows before the write, or open the cursor after it.");
+    }
   }
 
   /**
@@ -150,6 +170,7 @@ public final class Portal {
   public CompletableFuture<Optional<DeferredStatement>> tryDefer(long rowLimit) {
     StatementText text = statement.getText();
     if (state != State.NEW
+        || bindChangeCount != null
         || text.runsInProxy()
         || text.isDdl()
         || rowLimit != QueryContext.ALL_ROWS && statement.returnsRows()) {
@@ -247,6 +268,7 @@ public final class Portal {
   CompletableFuture<Result> readRows(long rowLimit, @Nullable String commandName) {
     var reader = new RowReader(rowLimit, commandName);
     if (state == State.NEW) {
+      checkWritesSinceBind();
       startLoading();
       outputSettings = new OutputSettings(session.getSettingValues());
       session.setFetchSize(statement.returnsRows() ? rowLimit : QueryContext.ALL_ROWS);
@@ -309,6 +331,9 @@ public final class Portal {
 
   /** Lets a holdable cursor outlive its transaction, by evaluating its remaining rows. */
   CompletableFuture<?> bufferRemainingRows() {
+    if (state == State.NEW) {
+      return readRows(0, "FETCH").thenCompose(_ -> readRemainingRows());
+    }
     return isDetached || state != State.READY
         ? DONE
         : session.runStatement(this::prepareFetch).thenCompose(_ -> readRemainingRows());

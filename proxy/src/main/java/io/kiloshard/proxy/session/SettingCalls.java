@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.session;
 
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,18 +26,35 @@ final class SettingCalls {
 
   /** Tests for a call whose argument is, or may evaluate to, the name of such a parameter. */
   static boolean mayReadProxySetting(List<Token> tokens) {
+    return !listReadNames(tokens).isEmpty();
+  }
+
+  /** Returns the current values of those such parameters that the query {@code text} can read. */
+  static Map<String, @Nullable String> findReadValues(Session session, StatementText text) {
+    var values = new TreeMap<String, @Nullable String>();
+    if (text.mayReadProxySetting() && (text.isQuery() || !text.sessionCalls().isEmpty())) {
+      listReadNames(Lexer.tokenize(text.sql()))
+          .forEach(name -> values.put(name, SettingCommands.findLocalValue(session, name)));
+    }
+    return values;
+  }
+
+  private static Set<String> listReadNames(List<Token> tokens) {
+    Set<String> names = Set.of();
     for (int index = 1; index + 3 < tokens.size(); index++) {
       if (isFunctionName(tokens.get(index)) && tokens.get(index + 1).is("(")) {
         Token argument = tokens.get(index + 2);
-        if (argument.kind() != TokenKind.STRING
-            || Lexer.isOperator(tokens.get(index + 3))
-            || SettingCommands.NAMES_UNKNOWN_TO_SHARDS.contains(
-                argument.value().toLowerCase(Locale.ROOT))) {
-          return true;
+        if (argument.kind() != TokenKind.STRING || Lexer.isOperator(tokens.get(index + 3))) {
+          return SettingCommands.NAMES_UNKNOWN_TO_SHARDS;
+        }
+        String name = argument.value().toLowerCase(Locale.ROOT);
+        if (SettingCommands.NAMES_UNKNOWN_TO_SHARDS.contains(name)) {
+          names = new HashSet<>(names);
+          names.add(name);
         }
       }
     }
-    return false;
+    return names;
   }
 
   static String supplyValues(Session session, StatementText text) {

@@ -22,6 +22,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a transaction sees and locks, beside another session. */
 class TransactionStateTest {
+  private static final String LOCKING_SUBQUERY =
+      "SELECT sum(price) FROM (SELECT price FROM state_seats FOR UPDATE) seats HAVING count(*) > 0";
   private static final String LIMITED_LOCK =
       "SELECT price FROM state_seats ORDER BY id LIMIT 5 FOR UPDATE";
 
@@ -95,24 +97,23 @@ class TransactionStateTest {
         .isEmpty();
   }
 
-  @Test
-  void limitedLockingPortalReturnsNoError() {
-    assertThat(readPortalAfterUpdate(LIMITED_LOCK)).allMatch(message -> message.startsWith("D "));
+  @ParameterizedTest
+  @ValueSource(strings = {LIMITED_LOCK, LOCKING_SUBQUERY})
+  void unstartedPortalReturnsRowsAfterAnUnrelatedWrite(String query) throws SQLException {
+    executeSql(connection, "CREATE TABLE state_notes (id int)");
+    try {
+      assertThat(readPortalAfter(query, "INSERT INTO state_notes VALUES (1)"))
+          .isNotEmpty()
+          .allMatch(message -> message.startsWith("D "));
+    } finally {
+      executeSql(connection, "DROP TABLE state_notes");
+    }
   }
 
-  @Test
-  @ExpectedToFail(value = "journal/bug-cursor-state.md", withExceptions = AssertionError.class)
-  void portalWithALockingSubqueryHasTheSnapshotOfItsBind() {
-    assertThat(
-            readPortalAfterUpdate(
-                "SELECT sum(price) FROM (SELECT price FROM state_seats FOR UPDATE) seats HAVING count(*) > 0"))
-        .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = "journal/bug-cursor-state.md", withExceptions = AssertionError.class)
-  void limitedLockingPortalHasTheSnapshotOfItsBind() {
-    assertThat(readPortalAfterUpdate(LIMITED_LOCK)).isEmpty();
+  @ParameterizedTest
+  @ValueSource(strings = {LIMITED_LOCK, LOCKING_SUBQUERY})
+  void unstartedPortalIsRefusedAfterAWriteOfItsTable(String query) {
+    assertThat(readPortalAfterUpdate(query)).containsExactly("E ERROR 0A000");
   }
 
   @ParameterizedTest

@@ -167,6 +167,34 @@ DECLARE sorted CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
 ALTER TABLE scales ALTER factor TYPE int USING factor + 1
 REFUSED FETCH 1 sorted
 ROLLBACK
+BEGIN
+DECLARE sorted CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
+CREATE OR REPLACE FUNCTION get_factor() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 7; END'
+REFUSED FETCH 1 sorted
+ROLLBACK
+-- The first FETCH evaluates a query without tables, and no cursor misses a parameter that the proxy holds.
+BEGIN
+DECLARE zone CURSOR FOR SELECT current_setting('app.zone', true)
+DECLARE held_zone CURSOR WITH HOLD FOR SELECT current_setting('app.zone', true)
+DECLARE assignment CURSOR FOR SELECT set_config('app.unit', 'mile', true)
+DECLARE client_name CURSOR FOR SELECT upper(current_setting('application_name'))
+DECLARE client_names CURSOR FOR SELECT current_setting('application_name') FROM readings
+DECLARE timeouts CURSOR FOR SELECT current_setting('statement_timeout') FROM readings
+SET LOCAL app.zone = 'south'
+SET LOCAL application_name = 'report'
+FETCH ALL zone
+FETCH ALL zone
+SELECT current_setting('app.unit')
+FETCH 1 assignment
+SELECT current_setting('app.unit')
+FETCH 1 client_name
+FETCH 1 timeouts
+SAVEPOINT refusal
+REFUSED FETCH 1 client_names
+ROLLBACK TO refusal
+COMMIT
+FETCH ALL held_zone
+CLOSE ALL
 -- A WITH query that writes can be in parentheses.
 (WITH raised AS (UPDATE scales SET factor = 5 RETURNING factor) SELECT factor FROM raised)
 ((WITH added AS (INSERT INTO alarms VALUES (21, 1), (22, 1) RETURNING sensor_id) SELECT sensor_id FROM added) ORDER BY 1 DESC) LIMIT 1
