@@ -1,23 +1,24 @@
 package io.kiloshard.proxy.engine;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.sql.analysis.WriteReach;
+import io.kiloshard.sql.plan.ConflictKey;
 import io.kiloshard.sql.plan.InsertChunks;
 import io.kiloshard.sql.plan.RenumberedSql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link InsertSelectNode} in bounded memory. */
 final class InsertSelectOperator implements Operator {
-  private static final int VALUES_PER_CHUNK = 16_000;
-  private static final int BYTES_PER_CHUNK = 4 << 20;
+  static final int VALUES_PER_CHUNK = 16_000;
+  static final int BYTES_PER_CHUNK = 4 << 20;
 
   private final QueryEngine engine;
   private final InsertChunks chunks;
@@ -72,6 +73,10 @@ final class InsertSelectOperator implements Operator {
     private final Parameters clientParameters;
     private final RowBatchBuilder returnedRows = new RowBatchBuilder();
     private final List<byte[][]> pendingRows = new ArrayList<>();
+
+    /** Null until an upsert needs a second chunk. */
+    private @Nullable UpsertedKeys upsertedKeys;
+
     private int pendingBytes;
     private long insertedCount;
 
@@ -88,13 +93,13 @@ final class InsertSelectOperator implements Operator {
       if (accepted.rowCount() == rows.rowCount()) {
         return CompletableFuture.allOf();
       }
-      // A shard detects that a row is updated twice only within one statement.
-      if (chunks.updatesOnConflict()) {
-        throw new SqlException(
-                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "INSERT ... SELECT with ON CONFLICT DO UPDATE is limited to %s values and %s bytes"
-                    .formatted(VALUES_PER_CHUNK, BYTES_PER_CHUNK))
-            .withHint("Run the statement for smaller ranges of rows.");
+      if (chunks.updatesOnConflict() && upsertedKeys == null) {
+        ConflictKey key = chunks.conflictKey();
+        if (key == null) {
+          throw UpsertedKeys.createLimitError(
+              "its conflict target is not a list of unchanged plain columns, or a trigger or function can see its rows");
+        }
+        upsertedKeys = new UpsertedKeys(key, columnTypes, engine.getMaxIntermediateBytes());
       }
       WriteReach.checkInsertInParts(context.getGateway().getCatalog(), chunks.table());
       if (!chunks.table().globalUniqueKeys().isEmpty()) {
@@ -113,6 +118,9 @@ final class InsertSelectOperator implements Operator {
     CompletableFuture<Void> insertPendingRows() {
       if (pendingRows.isEmpty()) {
         return CompletableFuture.allOf();
+      }
+      if (upsertedKeys != null) {
+        upsertedKeys.addChunk(pendingRows);
       }
       int index = chunks.clientTypes().length;
       var arguments =

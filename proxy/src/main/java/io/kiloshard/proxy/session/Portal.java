@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.sql.rewrite.ViewExpander;
-import io.kiloshard.sql.analysis.EffectAnalyzer;
-import io.kiloshard.sql.analysis.Analysis;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -21,7 +18,10 @@ import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.rewrite.ViewExpander;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +61,9 @@ public final class Portal {
   /** The error of each fetch, if the rows that a commit has kept are outdated. */
   private @Nullable SqlException missedChange;
 
-  /** The transaction's change count at a Bind that could not start the query, and otherwise null. */
+  /**
+   * The transaction's change count at a Bind that could not start the query, and otherwise null.
+   */
   private @Nullable Long bindChangeCount;
 
   private boolean isDetached;
@@ -156,7 +158,10 @@ public final class Portal {
     }
     Analysis query =
         ViewExpander.analyzeExpansion(statement.analyzeText(session), session.getSearchPath());
-    if (new EffectAnalyzer(query).findStatementEffects().getAccessedTables().intersects(session.getGateway().getWrittenTables())) {
+    if (new EffectAnalyzer(query)
+        .findStatementEffects()
+        .getAccessedTables()
+        .intersects(session.getGateway().getWrittenTables())) {
       throw SqlException.unsupported(
           "a write between the Bind and the first Execute of a query on its table is not supported across shards, if the query locks rows with LIMIT, or locks rows or calls nextval in a subquery",
           "Fetch the cursor's rows before the write, or open the cursor after it.");

@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -12,8 +9,11 @@ import io.kiloshard.sql.rewrite.CallReplacer;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenKind;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

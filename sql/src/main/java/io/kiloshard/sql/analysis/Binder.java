@@ -21,6 +21,7 @@ import io.kiloshard.sql.syntax.Statement;
 import io.kiloshard.sql.syntax.Window;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -44,6 +45,10 @@ final class Binder {
   final List<Block> writes = new ArrayList<>();
   final List<Block> lockingBlocks = new ArrayList<>();
   final List<Analysis.Conversion> conversions = new ArrayList<>();
+
+  /** See {@link SystemColumns#bindRowJoins}. */
+  final Set<Span> rowJoinOperands = new HashSet<>();
+
   final RoutineCalls routineCalls;
   final ExpressionBinder expressions = new ExpressionBinder(this);
   private final FromBinder fromItems = new FromBinder(this);
@@ -270,6 +275,9 @@ final class Binder {
     writes.add(outerScope.block());
     Namespace target = fromItems.bindTable(modification.table(), outerScope.block());
     Scope scope = fromItems.bindItems(modification.from(), outerScope.withNamespace(target));
+    if (modification.where() != null) {
+      SystemColumns.bindRowJoins(modification.where(), scope.block(), rowJoinOperands);
+    }
     bindWhere(modification.where(), scope);
     bindAssignments(modification.assignments(), scope);
     modification.returning().forEach(item -> expressions.bindSelectItem(item, scope));

@@ -201,6 +201,9 @@ final class ExpressionBinder {
 
   private void bindColumn(ColumnReference reference, Scope scope) {
     if (SystemColumns.LOCATION_COLUMNS.contains(reference.names().getLast())) {
+      if (binder.rowJoinOperands.contains(reference.span())) {
+        return;
+      }
       binder.features.add(Feature.SHARD_LOCAL_VALUE);
     }
     if (reference.names().size() == 1) {

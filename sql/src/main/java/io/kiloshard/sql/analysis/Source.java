@@ -147,6 +147,12 @@ public final class Source {
     return possibleRowReferences;
   }
 
+  /** Records that {@link #getPossibleRowReferences} are no columns. */
+  public void confirmRowReferences() {
+    rowReferences.addAll(possibleRowReferences);
+    possibleRowReferences.clear();
+  }
+
   /** Tests for the table that an INSERT, UPDATE or DELETE writes. */
   public boolean isWriteTarget() {
     return !(block.statement instanceof Query) && block.sources.getFirst() == this;

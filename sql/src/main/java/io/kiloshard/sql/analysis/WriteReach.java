@@ -116,6 +116,17 @@ public final class WriteReach {
   }
 
   /**
+   * Tests whether a trigger or a foreign key action of {@code upsert} could notice that it runs in
+   * parts, or could change the conflict key {@code keyNames} of a row.
+   */
+  public static boolean observesUpsertParts(Catalog catalog, Block upsert, List<String> keyNames) {
+    var reach = new WriteReach(catalog);
+    return changesRowsBeforeUpsert(catalog, requireNonNull(upsert.findWrittenTable()))
+        || listWrites(upsert).stream().anyMatch(write -> reach.assignsImplicitly(write, keyNames))
+        || findEndPhase(catalog, upsert).conflictsWith(findRowPhase(catalog, upsert));
+  }
+
+  /**
    * Throws 0A000 if a trigger could notice that several statements in turn insert the rows of one.
    */
   public static void checkInsertInParts(Catalog catalog, Table table) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The INSERT ... VALUES statements that store the rows of an INSERT ... SELECT.
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  * @param literals the text of the untyped literals, by column index
  * @param untypedColumnIndexes literals such as 'today' become untyped parameters, as each
  *     repetition would need a probe
+ * @param conflictKey null unless ON CONFLICT DO UPDATE can run in several chunks
  */
 public record InsertChunks(
     Table table,
@@ -27,7 +29,8 @@ public record InsertChunks(
     Map<Integer, String> userTypeNames,
     Map<Integer, String> literals,
     Set<Integer> untypedColumnIndexes,
-    boolean updatesOnConflict) {
+    boolean updatesOnConflict,
+    @Nullable ConflictKey conflictKey) {
 
   /** Tests whether the values of a column travel as text, because its type has no binary format. */
   public boolean usesTextFormat(int columnIndex) {

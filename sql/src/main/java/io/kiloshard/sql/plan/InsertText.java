@@ -203,8 +203,8 @@ public final class InsertText {
   }
 
   /**
-   * Tests for the table's name in a subquery, other than as the qualifier of a column. Any subquery
-   * counts if a trigger writes.
+   * Tests for the table's name where a subquery can have a relation. Any subquery counts if a
+   * trigger writes.
    */
   private boolean mayQueryTarget(String text) {
     WriteRules rules = table.writeRules();
@@ -218,12 +218,13 @@ public final class InsertText {
         depth = cursor.isAtAny("select", "table") ? 1 : 0;
       } else if (cursor.isAtAny("(", ")")) {
         depth += cursor.isAt("(") ? 1 : -1;
-      } else if (cursor.peek().isIdentifier()
-          && cursor.peek().value().equals(table.name().name())
-          && !cursor.peek(1).is(".")) {
-        return true;
       }
-      if (depth > 0 && hasWritingTrigger) {
+      boolean precedesTarget =
+          cursor.isAtAny("from", "join", "only", "table", ",", "(", ".")
+              && cursor.peek(1).isIdentifier()
+              && cursor.peek(1).value().equals(table.name().name())
+              && !cursor.peek(2).is(".");
+      if (depth > 0 && (hasWritingTrigger || precedesTarget)) {
         return true;
       }
     }

@@ -10,6 +10,7 @@ import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.plan.ConflictKey;
 import io.kiloshard.sql.plan.InsertChunks;
 import io.kiloshard.sql.plan.InsertSelectNode;
 import io.kiloshard.sql.plan.InsertValuesNode;
@@ -185,7 +186,10 @@ final class InsertPlanner {
             columns.names(),
             literals,
             untypedIndexes,
-            !insert.getAssignments().isEmpty()));
+            !insert.getAssignments().isEmpty(),
+            insert.getAssignments().isEmpty()
+                ? null
+                : ConflictKey.findKey(statement.analysis(), columnTypes)));
   }
 
   private static int[] listColumnTypes(Description description) {

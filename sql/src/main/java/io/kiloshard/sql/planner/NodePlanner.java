@@ -25,6 +25,7 @@ import io.kiloshard.sql.plan.ReferenceWritePlan;
 import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.SeparateStepsNode;
 import io.kiloshard.sql.plan.ShardQuery;
+import io.kiloshard.sql.rewrite.DerivedTableLocks;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.rewrite.TimeDefaults;
 import io.kiloshard.sql.rewrite.TimeTextGuard;
@@ -80,6 +81,10 @@ record NodePlanner(StatementPlanner planner) {
     String checkedSql = timeGuard.getSql();
     if (!checkedSql.equals(statement.getSql())) {
       return () -> planner.planRewritten(statement, checkedSql);
+    }
+    String pageLockSql = DerivedTableLocks.moveClauses(analysis);
+    if (pageLockSql != null) {
+      return () -> planReordered(statement, pageLockSql);
     }
     String hoistedSql = ReadHoister.hoistReads(analysis);
     if (hoistedSql != null && !ReadHoister.mayRunUnchanged(analysis)) {

@@ -40,6 +40,7 @@ import io.kiloshard.sql.syntax.Span;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -184,7 +185,7 @@ public final class StatementPlanner {
     }
     ViewExpander.Expansion expansion =
         ViewExpander.expandViews(
-            statement.getAnalysis(), context.getCatalog(), context.getSearchPath());
+            statement.getAnalysis(), context.getCatalog(), context.getSearchPath(), Set.of());
     return expansion.views().isEmpty()
         ? null
         : () -> planExpansion(statement, resolveViewRows(statement, expansion));
@@ -211,7 +212,8 @@ public final class StatementPlanner {
         parseText(rows.addCasts(probe.parameterTypes()), statement.getDeclaredTypes())
             .getAnalysis(),
         context.getCatalog(),
-        context.getSearchPath());
+        context.getSearchPath(),
+        rows.listGroupedRowAliases(probe.parameterTypes()));
   }
 
   private Plan planExpansion(ParsedStatement statement, ViewExpander.Expansion expansion) {

@@ -43,9 +43,14 @@ public final class ViewExpander {
   /** The entry of FROM that replaces a view. */
   private record Subquery(String alias, String text) {}
 
-  /** Returns a statement that a shard can run instead of {@code original}. */
-  public static Expansion expandViews(Analysis original, Catalog catalog, List<String> searchPath) {
-    Expansion expansion = expandForAnalysis(original, catalog, searchPath);
+  /**
+   * Returns a statement that a shard can run instead of {@code original}.
+   *
+   * @param rowAliases the ambiguous names that are known to mean whole rows
+   */
+  public static Expansion expandViews(
+      Analysis original, Catalog catalog, List<String> searchPath, Set<String> rowAliases) {
+    Expansion expansion = expandLevels(original, catalog, searchPath, rowAliases);
     checkOperators(expansion, catalog, searchPath);
     return expansion;
   }
@@ -53,6 +58,11 @@ public final class ViewExpander {
   /** Returns a statement that reads the same tables as {@code original}. */
   public static Expansion expandForAnalysis(
       Analysis original, Catalog catalog, List<String> searchPath) {
+    return expandLevels(original, catalog, searchPath, Set.of());
+  }
+
+  private static Expansion expandLevels(
+      Analysis original, Catalog catalog, List<String> searchPath, Set<String> rowAliases) {
     var views = new HashSet<TableName>();
     var ambiguousAliases = new HashSet<String>();
     Analysis analysis = original;
@@ -61,7 +71,7 @@ public final class ViewExpander {
         sql != null;
         sql = expandLevel(analysis, level)) {
       analysis = Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath);
-      String typedSql = restoreRowTypes(analysis, level, ambiguousAliases);
+      String typedSql = restoreRowTypes(analysis, level, rowAliases, ambiguousAliases);
       if (!typedSql.equals(sql)) {
         analysis =
             Analysis.analyzeStatement(
@@ -121,7 +131,10 @@ public final class ViewExpander {
    * to {@code ambiguousAliases}.
    */
   private static String restoreRowTypes(
-      Analysis analysis, Map<Subquery, TableName> views, Set<String> ambiguousAliases) {
+      Analysis analysis,
+      Map<Subquery, TableName> views,
+      Set<String> rowAliases,
+      Set<String> ambiguousAliases) {
     String sql = analysis.sql();
     var splicer = new Splicer(sql);
     var replacedSpans = new HashSet<Span>();
@@ -133,12 +146,14 @@ public final class ViewExpander {
       if (view == null) {
         continue;
       }
-      if (!source.getPossibleRowReferences().isEmpty()) {
+      if (rowAliases.contains(source.getItem().getVisibleName())) {
+        source.confirmRowReferences();
+      } else if (!source.getPossibleRowReferences().isEmpty()) {
         ambiguousAliases.add(source.getItem().getVisibleName());
       }
       String row = SqlText.quoteIdentifier(source.getItem().getVisibleName()) + ".*";
       if (source.getBlock().getGroupings().stream()
-          .anyMatch(key -> isWholeRow(key.term(), source))) {
+          .anyMatch(key -> groupsByWholeRow(key, source))) {
         restoreGroupedRowType(analysis, splicer, source, row, view, replacedSpans);
         continue;
       }
@@ -170,7 +185,7 @@ public final class ViewExpander {
       Set<Span> replacedSpans) {
     Block block = source.getBlock();
     for (Block.Grouping key : block.getGroupings()) {
-      if (isWholeRow(key.term(), source) && replacedSpans.add(key.span())) {
+      if (groupsByWholeRow(key, source) && replacedSpans.add(key.span())) {
         splicer.replaceSpan(key.span(), row);
       }
     }
@@ -188,6 +203,17 @@ public final class ViewExpander {
         splicer.replaceSpan(span, "((" + row + ")" + TEXT_CAST + "::" + view.toSql() + ")");
       }
     }
+  }
+
+  /** Beside unknown columns, the binder leaves open whether a name in GROUP BY means an output. */
+  private static boolean groupsByWholeRow(Block.Grouping key, Source source) {
+    if (key.outputIndex() >= 0) {
+      Block.Output output = source.getBlock().getOutputs().get(key.outputIndex());
+      if (output.name().equals(source.getItem().getVisibleName())) {
+        return isWholeRow(output.term(), source);
+      }
+    }
+    return isWholeRow(key.term(), source);
   }
 
   private static boolean isWholeRow(Term term, Source source) {

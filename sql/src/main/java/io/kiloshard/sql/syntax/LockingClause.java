@@ -47,10 +47,19 @@ public record LockingClause(Strength strength, List<String> relationNames, WaitP
 
   /** Returns the clause as SQL, for the relation {@code qualifier}. */
   public String formatFor(String qualifier) {
-    return ("FOR " + strength + " OF %s " + (waitPolicy == WaitPolicy.WAIT ? "" : waitPolicy))
-        .replace('_', ' ')
-        .strip()
-        .formatted(qualifier);
+    return formatClause(" OF " + qualifier);
+  }
+
+  /** Returns the clause as SQL, for every entry of FROM. */
+  public String formatForAll() {
+    return formatClause("");
+  }
+
+  private String formatClause(String relations) {
+    return "FOR "
+        + strength.name().replace('_', ' ')
+        + relations
+        + (waitPolicy == WaitPolicy.WAIT ? "" : " " + waitPolicy.name().replace('_', ' '));
   }
 
   private static List<LockingClause> parseClauses(TokenCursor cursor) {

@@ -54,7 +54,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = PSQLException.class)
   void groupedViewRowHasItsTypeInASubqueryBesideASystemRelation() throws SQLException {
     schema.executeOnBoth("CREATE VIEW all_orders AS SELECT buyer_id FROM orders");
     schema.assertSameRows(
@@ -88,9 +87,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-small-client-differences.md",
-      withExceptions = AssertionError.class)
   void upsertRejectsAnAssignedKeyThatALaterRowFrees() throws SQLException, IOException {
     schema.executeOnBoth(
         "CREATE FUNCTION assign_code() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.code := NEW.code + 0; RETURN NEW; END'");

@@ -15,6 +15,7 @@ class QueryScriptTest {
         "implied-conditions",
         "page-joins",
         "outer-joins",
+        "orm-statements",
         "merge-clauses",
         "write-visibility",
         "moved-values",

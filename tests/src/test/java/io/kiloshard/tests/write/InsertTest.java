@@ -131,7 +131,7 @@ class InsertTest {
       INSERT INTO orders (buyer) VALUES (1) RETURNING (SELECT count(*) FROM orders) | 0A000
       INSERT INTO draws VALUES (-5); UPDATE draws SET id = id + 1 | 0A000
       DELETE FROM draws WHERE id IN (SELECT buyer FROM orders) | 0A000
-      INSERT INTO orders (buyer) SELECT generate_series(1, 20000) ON CONFLICT (id) DO UPDATE SET at = NULL | 54000
+      INSERT INTO orders (buyer) SELECT generate_series(1, 20000) ON CONFLICT ON CONSTRAINT orders_pkey DO UPDATE SET at = NULL | 54000
       """)
   void refusesWhatItCannotDoExactly(String sql, String expectedState) {
     Sql.assertSqlState(expectedState, connection, sql);

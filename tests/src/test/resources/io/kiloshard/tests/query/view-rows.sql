@@ -42,6 +42,11 @@ SELECT (s.v).amount FROM (SELECT v FROM all_orders v, jsonb_each('{"a": 1}')) s 
 SELECT v, count(*) FROM all_orders v, jsonb_each('{"a": 1, "b": 2}') GROUP BY v ORDER BY v
 SELECT (SELECT row_to_json(v)::text) FROM all_orders v, jsonb_each('{"a": 1}') WHERE buyer_id = 1 GROUP BY v
 SELECT v AS whole, to_json(v)::text FROM all_orders v, jsonb_each('{"a": 1}') GROUP BY 1 ORDER BY 1
+SELECT (SELECT (coalesce(v)).buyer_id) FROM all_orders v, jsonb_each('{"a": 1}') GROUP BY v ORDER BY 1
+SELECT v, (SELECT (coalesce(v)).amount), grouping(v) FROM all_orders v, jsonb_each('{"a": 1}') WHERE buyer_id < 4 GROUP BY v ORDER BY v
+SELECT (coalesce(v)).buyer_id, to_json(v.*)::text FROM all_orders v, jsonb_each('{"a": 1}') GROUP BY v ORDER BY 1
+SELECT (SELECT key || 'x') FROM all_orders key, jsonb_each('{"a": 1}') GROUP BY key
+SELECT (SELECT key || 'x' FROM jsonb_each('{"a": 1}')), to_json(key.*)::text FROM all_orders key WHERE buyer_id = 1 GROUP BY key
 SELECT key || 'x', buyer_id FROM all_orders key, jsonb_each('{"a": 1}') ORDER BY 2
 SELECT v FROM named_orders v, jsonb_each('{"a": 1}') ORDER BY 1
 CREATE VIEW dated_orders AS SELECT buyer_id, 'due today'::text AS note, date '2020-01-02' AS day FROM orders

@@ -15,6 +15,7 @@ import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * One execution of a write: runs its statements, and claims or releases the keys that they return.
@@ -48,6 +50,15 @@ final class ClaimingWrite {
   /** Those of the rows that ON CONFLICT has updated. */
   private final Set<String> updatedShardKeys = new HashSet<>();
 
+  /** The keys that a row of an upsert can free for another. */
+  private final Set<ClaimStore> freeableStores = new LinkedHashSet<>();
+
+  /** Those of them whose holders {@link #recordHolder} has reported for all rows. */
+  private final Set<ClaimStore> predictedStores = new HashSet<>();
+
+  /** Whether a BEFORE trigger can free a key, even for a row that the statement does not return. */
+  private boolean hasDeletingTrigger;
+
   ClaimingWrite(ClaimKeysOperator plan, QueryContext context) {
     this.plan = plan;
     this.context = context;
@@ -65,6 +76,17 @@ final class ClaimingWrite {
   /** Records that a row of shard key {@code holder} has the value with {@code digest}. */
   void recordHolder(ClaimStore store, UUID digest, String holder) {
     earlierHolders.computeIfAbsent(store, _ -> new HashMap<>()).put(digest, holder);
+  }
+
+  /**
+   * Makes the write check that no row of an upsert takes a key of {@code store} from a later one.
+   */
+  void trackFreeableKey(ClaimStore store, boolean isPredicted, boolean isFreedByTrigger) {
+    freeableStores.add(store);
+    if (isPredicted) {
+      predictedStores.add(store);
+    }
+    hasDeletingTrigger |= isFreedByTrigger;
   }
 
   /** Makes {@link #findWrittenKey} work for {@code store}. */
@@ -108,10 +130,70 @@ final class ClaimingWrite {
           .filter(row -> row[plan.getVisibleCount() + 1][0] != 't')
           .forEach(row -> updatedShardKeys.add(Claim.decodeText(row[plan.getVisibleCount()])));
     }
-    if (!earlierHolders.isEmpty()) {
+    if (!earlierHolders.isEmpty() && !hasDeletingTrigger) {
       rows.forEach(this::checkEarlierHolders);
     }
-    return Futures.runSequentially(plan.getStores(), store -> updateClaims(store, rows));
+    if (freeableStores.isEmpty() || rows.stream().skip(1).noneMatch(this::mayFreeKey)) {
+      return Futures.runSequentially(plan.getStores(), store -> updateClaims(store, rows));
+    }
+    var holders = new HashMap<>(earlierHolders);
+    return Futures.runSequentially(
+            freeableStores.stream().filter(store -> !predictedStores.contains(store)).toList(),
+            store -> readHolders(store, rows).thenAccept(found -> holders.put(store, found)))
+        .thenCompose(
+            _ -> Futures.runSequentially(plan.getStores(), store -> updateClaims(store, rows)))
+        .thenRun(() -> holders.forEach((store, found) -> checkLaterRows(store, found, rows)));
+  }
+
+  /**
+   * Returns the shard keys that the claims of {@code rows} name. Their rows may have other keys.
+   */
+  private CompletableFuture<Map<UUID, String>> readHolders(ClaimStore store, List<byte[][]> rows) {
+    Set<UUID> digests =
+        rows.stream()
+            .map(row -> Claim.decodeColumns(row, getKeyIndex(store), null))
+            .filter(Objects::nonNull)
+            .map(Claim::digest)
+            .collect(Collectors.toSet());
+    return store
+        .readClaims(context.getGateway().withoutValidation(), digests)
+        .thenApply(
+            versions -> {
+              var holders = new HashMap<UUID, String>();
+              versions.forEach(
+                  (digest, version) ->
+                      ClaimStore.listShardKeys(version)
+                          .filter(Objects::nonNull)
+                          .forEach(holder -> holders.put(digest, holder)));
+              return holders;
+            });
+  }
+
+  /**
+   * Throws 0A000 if a row may have taken a key before a later row of its holder's shard key freed
+   * it.
+   */
+  private void checkLaterRows(ClaimStore store, Map<UUID, String> holders, List<byte[][]> rows) {
+    var laterShardKeys = new HashSet<String>();
+    for (byte[][] row : rows.reversed()) {
+      String shardKey = Claim.decodeText(row[plan.getVisibleCount()]);
+      Claim claim = Claim.decodeColumns(row, getKeyIndex(store), shardKey);
+      String holder = claim == null ? null : holders.get(claim.digest());
+      // The shard's own index has checked the rows of one shard key in their order.
+      if (holder != null && !holder.equals(shardKey) && laterShardKeys.contains(holder)) {
+        throw SqlException.unsupported(
+            "an upsert is not supported across shards if one row takes a key of \"%s\" that a later row may have freed"
+                .formatted(store.getSql().key().name()),
+            "Write the row that frees the key first, or use separate statements.");
+      }
+      if (mayFreeKey(row)) {
+        laterShardKeys.add(shardKey);
+      }
+    }
+  }
+
+  private boolean mayFreeKey(byte[][] row) {
+    return hasDeletingTrigger || row[plan.getVisibleCount() + 1][0] != 't';
   }
 
   /**

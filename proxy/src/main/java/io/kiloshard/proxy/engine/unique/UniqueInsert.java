@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -18,7 +19,9 @@ import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.InsertText;
+import io.kiloshard.sql.syntax.Insert;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -114,12 +117,32 @@ record UniqueInsert(
       List<Map<Integer, Claim>> claimsByKey,
       boolean canSpeculate) {
     arbiters.forEach(write::trackArbiter);
+    trackFreeableKeys(context, write);
     var execution = new Execution(this, context, write, whole, parameters, claimsByKey);
     return arbiters.stream()
         .filter(arbiter -> !predictor.unknownRows().get(stores.indexOf(arbiter)).isEmpty())
         .findFirst()
         .map(arbiter -> execution.insertWithUnknownKeys(arbiter, canSpeculate))
         .orElseGet(() -> execution.insertSegments(canSpeculate));
+  }
+
+  private void trackFreeableKeys(QueryContext context, ClaimingWrite write) {
+    Insert.OnConflict onConflict = text.getOnConflict();
+    if (onConflict == null || onConflict.assignments().isEmpty() || text.getRowCount() == 1) {
+      return;
+    }
+    boolean isFreedByTrigger =
+        WriteReach.changesRowsBeforeUpsert(context.getGateway().getCatalog(), text.getTable());
+    for (int index = 0; index < stores.size(); index++) {
+      GlobalUniqueKey key = stores.get(index).getSql().key();
+      if (isFreedByTrigger
+          || key.isAssignedImplicitly()
+          || onConflict.assignments().stream()
+              .anyMatch(assignment -> !Collections.disjoint(assignment.columns(), key.columns()))) {
+        write.trackFreeableKey(
+            stores.get(index), predictor.unknownRows().get(index).isEmpty(), isFreedByTrigger);
+      }
+    }
   }
 
   /** The rows from {@code start} to before {@code end}. */
@@ -318,12 +341,9 @@ record UniqueInsert(
           store.getSql().key().name(), _ -> store.getSql().createViolation(claim.keyValues()));
     }
 
-    /** DO UPDATE can free the key. A BEFORE trigger could do that without returning a row. */
+    /** DO UPDATE can free the key. */
     private void recordHolder(ClaimStore store, Claim claim, String holder) {
-      if (plan.text.getOnConflict() != null
-          && updatesOnConflict()
-          && !WriteReach.changesRowsBeforeUpsert(
-              context.getGateway().getCatalog(), plan.text.getTable())) {
+      if (plan.text.getOnConflict() != null && updatesOnConflict()) {
         write.recordHolder(store, claim.digest(), holder);
       }
     }
