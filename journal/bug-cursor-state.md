@@ -20,8 +20,15 @@ It now passes them: `IsolationTest.fetchSkipsNoRowOfATransactionThatHasReleasedA
 **Sorted locks, subqueries and `nextval`.** These started at the first Execute, and their DECLARE got `0A000`. A `CursorOperator` now runs the plain reads and opens the portals of the last step, and leaves
 its locks and sequence calls to the fetch. A sorted query still locks all its rows in the first fetch, which gets `0A000` unless it asks for all.
 
-**Still open.** A portal that locks rows of several shards with LIMIT, or locks or calls `nextval` in a subquery, takes its snapshot at its first Execute. Its lock is a statement of its own, whose keys are unknown at Bind.
-Reading only the candidates at Bind would still return the rows that the transaction has changed since. `TransactionStateTest.limitedLockingPortalHasTheSnapshotOfItsBind` and `portalWithALockingSubqueryHasTheSnapshotOfItsBind` are expected to fail.
+**Parameters that the proxy holds.** A model tester saw that a cursor on `current_setting` without FROM ignored a SET LOCAL before its first FETCH, because DECLARE evaluated it. So did `set_config` and the advisory lock functions.
+Such a query now starts at its first FETCH. A query with tables has the values of `application_name` and similar parameters in its text, so its fetch gets `0A000` while one that it can read differs.
+
+**Limited and nested locks.** A portal that locks rows of several shards with LIMIT, or locks or calls `nextval` in a subquery, cannot start at its Bind. Its lock is a statement of its own, whose keys are unknown then.
+It saw its transaction's later writes, and now gets `0A000` after one (`unstartedPortalIsRefusedAfterAWriteOfItsTable`). Above READ COMMITTED, its Bind fixes the transaction's snapshot.
+
+**Still open.** Under READ COMMITTED, that portal sees other transactions' commits between its Bind and its first Execute. `limitedLockingPortalSeesNoCommitAfterItsBind` is expected to fail.
+Running it at Bind would lock rows that PostgreSQL leaves free. An error after any such commit would fail most polls of a busy queue by a driver that sends Bind and Execute separately.
+The exact answer needs an operator that keeps a stream of candidates open between statements.
 
 **Tests.** `TransactionStateTest.namedPortalHasTheSnapshotOfItsBind`, `lockingPortalHasTheSnapshotOfItsBind`, `sortedLockingPortalHasTheSnapshotOfItsBind` and `portalThatCallsNextvalHasTheSnapshotOfItsBind`,
 `RowLockTest.sortedCursorLocksItsRowsAtItsFetch`, and `cursor-effects.sql` in `WriteScriptTest`.

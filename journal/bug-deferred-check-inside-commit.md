@@ -8,6 +8,5 @@ Found by model testers: `history/slow_deferred_check_never_commits`, `history/de
   the commit of a single such part, sends ROLLBACK, which an agent ignores once the commit has begun. No message changed.
 - **Test.** `DeferredCheckTest`.
 - **Cost.** One more round trip to the agents for such a transaction on several shards, and one to PostgreSQL on a single shard.
-- **Limit.** On a single shard, a transaction that can fire a deferrable trigger whose writes [can queue further checks](bug-deferred-trigger-fails-commit.md) keeps its checks inside COMMIT, where they cannot be cancelled. At first that held for any trigger that writes.
-  SET CONSTRAINTS would check that trigger's own writes earlier than PostgreSQL does, and a cancel request that reached COMMIT late would end its wait for the standby.
-  `DeferredCheckTest.cancelRequestEndsTheWaitBesideADeferredTriggerThatWrites` is expected to fail.
+- **Writing triggers.** On a single shard, a deferrable trigger that writes at first kept the checks inside COMMIT, because SET CONSTRAINTS changed their order. Cancelling the COMMIT itself could end its wait for the standby.
+  They now run [in rounds](bug-deferred-trigger-fails-commit.md) before it (`cancelRequestEndsTheWaitBesideADeferredTriggerThatWrites`).

@@ -8,18 +8,23 @@ shard.
 **Cause.** `Transaction.checkConstraints` runs SET CONSTRAINTS ALL IMMEDIATE before PREPARE, which also makes the checks of the trigger's own writes immediate.
 593509b0 did that on some parts, and the fix of slow deferred checks does it on all.
 
-**Fix.** The catalog names the deferrable triggers that write. The agent makes those immediate first, while the checks of their writes are still deferred, and then all others.
+**Fix.** `DeferredChecks` fires the events in rounds, as COMMIT does. SET CONSTRAINTS selects the queued events before it fires the first. The agent therefore queues a marker event before a write
+that can queue a deferrable trigger which writes. The marker restores the transaction's constraint modes, so the events that the round queues wait for the next round. A round that uses no command ID is the last.
 
-**Rejected.** Leaving them to PREPARE keeps PostgreSQL's exact order, but brings back [the waits beside prepared parts](bug-deferred-check-inside-commit.md). Trying the immediate form in a savepoint first would run the triggers twice.
+**Cost.** Bookkeeping version 5, with one unlogged table. Such a transaction inserts and deletes three to five rows there on each shard, and needs one more round trip to PostgreSQL for each generation of events.
+So does a cross-shard transaction that writes after DDL.
 
-**Order.** At first every deferrable trigger that writes ran before the checks that were queued earlier. Now they do so only if the writes of one can queue a deferred event: the target has a trigger, partitions,
-a foreign key action or a deferrable constraint that the write can fire. Otherwise they keep their positions in the queue. The catalog does not list exclusion constraints, so a deferrable one on the target of a foreign key
-is checked at such a trigger's INSERT.
+**Failed attempts.** Each made some triggers immediate by name, and then all others.
+- All deferrable triggers that write: they ran before the checks that were queued earlier.
+- Only those whose writes can queue an event: they swapped with the other writing triggers (`deferred_triggers_swap_order`, by a model tester).
+- All of them if one can queue an event: a trigger that another one queued ran at once, and wrong rows committed (`chained_deferred_trigger_runs_early`, by a model tester).
 
-**Regression.** Running only those triggers first that can queue an event swapped them with the other writing triggers, and a model tester got wrong rows (`deferred_triggers_swap_order`).
-The test is `InterleavingTest.deferredTriggersKeepTheirOrderOnSeveralShards`.
+**Rejected.** Leaving them to PREPARE keeps the order, but brings back [the waits beside prepared parts](bug-deferred-check-inside-commit.md). Trying the immediate form in a savepoint first would run the triggers twice.
 
-**Difference.** On several shards, such triggers still run first, and one that fires another runs it at once. PostgreSQL has no command that fires deferred triggers as COMMIT does, and SET CONSTRAINTS cannot
-separate a constraint's queued events from its new ones. `InterleavingTest.deferredCheckPrecedesALaterTriggerThatQueuesChecks` and `deferredTriggerThatAnotherQueuesRunsLastOnSeveralShards`, whose wrong rows a model tester found, are expected to fail.
+**Wrong guess.** That SET CONSTRAINTS cannot separate a constraint's queued events from its new ones.
 
-**Tests.** `InterleavingTest.deferredTriggerMayInsertAChildBeforeItsParent` and `deferredCheckPrecedesALaterTriggerOnSeveralShards`.
+**Limit.** SET CONSTRAINTS names a constraint without its table. If two of one name and schema differ in their initial mode, both are immediate for the writes of deferred triggers.
+
+**Damage.** Kiloshard cannot tell which stored values depend on the order. Recompute what chains of deferred triggers have written in transactions on several shards.
+
+**Tests.** `deferred-triggers.sql` in `WriteScriptTest`, and the methods of `InterleavingTest` whose names start with `deferred`.

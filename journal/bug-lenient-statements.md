@@ -20,10 +20,12 @@ The proxy implements these commands itself, and lacked PostgreSQL's checks.
 
 **Wrong guess.** The cast of an ambiguous name failed with `42846`, because `TimeTextGuard` wrapped it as possible text. The guard also refused the cast through text for a row with the word "today". It now skips both casts.
 
+**Grouped rows.** Such an ambiguous name kept the type `record` if its query had GROUP BY and used it in a subquery or as `v.*` too, because no cast can be the grouping term then. The probe now tests the name in WHERE,
+and the casts follow the expansion, as they do for an unambiguous name.
+
 ## Still open
 
-`OpenDifferencesTest` shows each. Neither changes stored data.
+`OpenDifferencesTest` shows it. It changes no stored data.
 
 - In a write, a skipped subquery that fails on its own rows still raises the error. A savepoint around each such write would be a subtransaction with an ID, of which 64 delay a recovery.
   The second attempt of a query also fails for tables beyond `intermediate_result_bytes`.
-- Beside a system relation or a function, a view's row keeps the type `record` if its query has GROUP BY and uses the row in a subquery or as `v.*` too. Neither could refer to a cast as the grouping term.

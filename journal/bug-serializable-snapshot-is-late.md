@@ -15,10 +15,12 @@ No commit is held. An agent of 593509b0 does not confirm the export, so it is ne
 - Importing the cut of REPEATABLE READ. PostgreSQL imports a snapshot into a serializable transaction only from another one, which has one snapshot.
 - Waiting for a backend on every shard. Such transactions could queue in a cycle.
 - Importing the snapshot into a READ ONLY transaction without DEFERRABLE. It could then get `40001`, which its client has asked to avoid.
-- Exporting from DEFERRABLE transactions, and importing at REPEATABLE READ. That is exact, but the query without a table would wait for the serializable writers of every shard, and needs a new request field. It was not built.
-- Failing with `40001` if the rows have had a commit since. On busy rows no retry would succeed.
+- Failing with `40001` after any commit on the rows, instead of an export. On busy rows no retry would succeed.
 
-**Still open.** The snapshot is late for READ ONLY DEFERRABLE, into which PostgreSQL imports none, and on a shard that already has 16 exporters or no free backend.
-`TransactionStateTest.deferrableTransactionTakesItsSnapshotAtQueryWithoutTable` is expected to fail.
+**DEFERRABLE.** PostgreSQL imports no snapshot into such a transaction. Its exporters are DEFERRABLE instead, and the import runs at REPEATABLE READ, which is what PostgreSQL does with a safe snapshot.
+The query without a table waits for up to 1 s for the serializable writers of every shard. A shard that still has one takes its own safe snapshot later, as PostgreSQL may after such a wait.
 
-**Tests.** `TransactionStateTest.serializableTakesItsSnapshotAtQueryWithoutTable` and `serializableWithImportedSnapshotRejectsWriteSkew`.
+**No exporter.** On a shard that already has 16 exporters, no free backend or an outage, the snapshot was late too. Each reply from it now has the age of the last commit on its tables and buckets, and the proxy
+gives `40001` unless that precedes the first query. The agents of 593509b0 are exempt, since no retry would find an exporter.
+
+**Tests.** `TransactionStateTest.serializableTakesItsSnapshotAtQueryWithoutTable` and the other methods there that start with `serializable` or `deferrable`.

@@ -22,7 +22,7 @@ SET LOCAL search_path (`slower_than_release`), and that such a transaction still
 `PathDependentRoutines` now takes only unqualified type names, and only statements that can reach those functions. A transaction cannot change its backend, and PostgreSQL recompiles a function only when
 its catalog row changes, so the second case first got `40001`. Now a transaction takes only a backend on which no other session may have run such a function, and prefers its session's own.
 Without a bound, that cut the throughput of 300 clients to a twelfth (`tenant_trigger_reconnects_backends`). So once half of the backends are open, sessions share them again, except those that have had the `40001`.
-That error therefore remains, once for each session and shard (`manySessionsShareBackendsAndFailAtMostOnce`).
+That error therefore remains, once for each session and shard (`manySessionsShareBackendsAndFailAtMostOnce`). `changedSearchPathCausesNoErrorOnABusyShard` is expected to fail.
 
 - **Test.** `SharedBackendTest`.
 - **Cost.** When more sets of settings are active than backends exist, each change of settings plans the statements again.  Not measured.

@@ -14,8 +14,9 @@ Found by model testers: `truncated_unique_key_always_gets_40001`, `reference_wri
 That attempt now runs in a savepoint, which costs two round trips unless the plan is cached (`ConstrainedValuesTest.polymorphicArgumentHasItsDeclaredTypeAfterAWrite`).
 A model tester met the same cause as `42804` in bulk UPDATEs of an enum (`declared_type_lost_after_write`), and found that the `42809` of `($1).field` led to no second attempt (`parameterOfACompositeTypeHasItsFields`).
 
-**Limit.** The upsert can still succeed if a BEFORE trigger assigns the key or changes other rows of the table, or if an earlier row has the holder's shard key. The stored keys are unique either way.
-At first any trigger disabled the check (`OpenDifferencesTest.upsertRejectsAKeyThatALaterRowFrees`). `upsertRejectsAnAssignedKeyThatALaterRowFrees` is expected to fail.
+**Unknown order.** The upsert still succeeded if a BEFORE trigger assigned the key or changed other rows of the table, or if an earlier row had the holder's shard key. RETURNING has no old values, so the proxy cannot tell
+which row freed the key. It now gives `0A000` if the key's claim names another shard key that a later row has updated (`OpenDifferencesTest.upsertRejectsAnAssignedKeyThatALaterRowFrees`). For an unknown key that costs
+one read of the claims. Running the rows one by one would hide `21000`, and show each AFTER trigger only some rows.
 
 **Parentheses.** A model tester also found that a WITH query that writes a reference table got `42601` inside outer parentheses, because the planner cut the text after the WITH clause.
 That clause is now moved before them first (`cursor-effects.sql`).
