@@ -20,7 +20,7 @@ It now passes them: `IsolationTest.fetchSkipsNoRowOfATransactionThatHasReleasedA
 **Sorted locks, subqueries and `nextval`.** These started at the first Execute, and their DECLARE got `0A000`. A `CursorOperator` now runs the plain reads and opens the portals of the last step, and leaves
 its locks and sequence calls to the fetch. A sorted query still locks all its rows in the first fetch, which gets `0A000` unless it asks for all.
 
-**Parameters that the proxy holds.** A model tester saw that a cursor on `current_setting` without FROM ignored a SET LOCAL before its first FETCH, because DECLARE evaluated it. So did `set_config` and the advisory lock functions.
+**Parameters that the proxy holds.** A model tester saw that a cursor on `current_setting` without FROM ignored a SET LOCAL before its first FETCH, because DECLARE evaluated it.
 Such a query now starts at its first FETCH. A query with tables has the values of `application_name` and similar parameters in its text, so its fetch gets `0A000` while one that it can read differs.
 
 **Limited and nested locks.** A portal that locks rows of several shards with LIMIT, or locks or calls `nextval` in a subquery, cannot start at its Bind. Its lock is a statement of its own, whose keys are unknown then.

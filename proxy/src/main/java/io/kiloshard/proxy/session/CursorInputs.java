@@ -95,7 +95,7 @@ final class CursorInputs {
     Map<String, String> values = getShardValues(session);
     if (portals.evaluatesOnDemand()
         || changedTables.isEmpty() && values.equals(acceptedValues)
-        || !text.isQuery() && text.sessionCalls().isEmpty()) {
+        || !text.isAnalyzableQuery()) {
       return null;
     }
     Analysis query = getAnalysis();

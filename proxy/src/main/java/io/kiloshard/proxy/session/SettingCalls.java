@@ -32,7 +32,7 @@ final class SettingCalls {
   /** Returns the current values of those such parameters that the query {@code text} can read. */
   static Map<String, @Nullable String> findReadValues(Session session, StatementText text) {
     var values = new TreeMap<String, @Nullable String>();
-    if (text.mayReadProxySetting() && (text.isQuery() || !text.sessionCalls().isEmpty())) {
+    if (text.mayReadProxySetting() && text.isAnalyzableQuery()) {
       listReadNames(Lexer.tokenize(text.sql()))
           .forEach(name -> values.put(name, SettingCommands.findLocalValue(session, name)));
     }

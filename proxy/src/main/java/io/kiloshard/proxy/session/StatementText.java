@@ -71,6 +71,13 @@ public record StatementText(
                 token -> Stream.of("select", "with", "table", "values", "(").anyMatch(token::is));
   }
 
+  /** Tests for a query whose only session function, if any, is {@code current_setting}. */
+  boolean isAnalyzableQuery() {
+    return sessionCalls.isEmpty()
+        ? isQuery()
+        : sessionCalls.stream().allMatch(call -> call.kind() == SessionCall.Kind.CURRENT_SETTING);
+  }
+
   boolean runsInProxy() {
     return command != null || !sessionCalls.isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.sql.analysis.KeyKind;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Column;
@@ -42,8 +43,10 @@ public record ConflictKey(List<Integer> columnIndexes, boolean updatesEveryRow) 
     Table table = requireNonNull(analysis.findTarget());
     Insert.OnConflict onConflict = requireNonNull(insert.onConflict());
     List<String> keyNames = listTargetColumns(onConflict.span().getText(analysis.sql()));
+    List<String> mutableNames =
+        keyNames.stream().filter(name -> KeyKind.findForColumn(table, name) == null).toList();
     if (keyNames.isEmpty()
-        || onConflict.assignments().stream().anyMatch(entry -> changesKey(entry, keyNames))
+        || onConflict.assignments().stream().anyMatch(entry -> changesKey(entry, mutableNames))
         || analysis.routineCalls().readsTables()
         || WriteReach.observesUpsertParts(analysis.catalog(), analysis.root(), keyNames)) {
       return null;

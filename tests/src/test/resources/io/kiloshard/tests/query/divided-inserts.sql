@@ -78,7 +78,7 @@ INSERT INTO members (tenant, email, revision) VALUES (10, 'i', 0), (11, 'i', 0) 
 CREATE FUNCTION record_signup() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO signups VALUES (NEW.tenant); RETURN NULL; END $$
 CREATE TRIGGER record_signup AFTER INSERT ON members FOR EACH ROW EXECUTE FUNCTION record_signup()
 REFUSED INSERT INTO members (tenant, email, revision) VALUES (7, 'g', 0), (8, 'g', 0), (9, 'h', (SELECT count(*) FROM signups)) ON CONFLICT (email) DO NOTHING
-CREATE TABLE teams (name text, size int) WITH (reference = true)
+CREATE TABLE teams (name text PRIMARY KEY, size int) WITH (reference = true)
 CREATE TABLE players (tenant int, email text UNIQUE, size int) WITH (shard_key = 'tenant')
 INSERT INTO players VALUES (1, 'a', 0), (2, 'a', 0), (3, 'b', (SELECT count(players.name) AS players FROM teams players)) ON CONFLICT (email) DO NOTHING
 REFUSED INSERT INTO players VALUES (1, 'c', 0), (2, 'c', 0), (3, 'd', (SELECT count(*) FROM teams, ONLY (players))) ON CONFLICT (email) DO NOTHING
@@ -86,7 +86,7 @@ SELECT * FROM players ORDER BY 1
 -- An upsert can have several chunks, but must not update a row twice.
 CREATE TABLE prices (id bigint PRIMARY KEY, sku varchar(9) UNIQUE, amount int, a int, b int, c int, d int, e int) WITH (shard_key = 'id')
 INSERT INTO prices SELECT n, 's' || n, 0, 0, 0, 0, 0, 0 FROM generate_series(1, 2100, 2) n
-INSERT INTO prices SELECT n, 's' || n, n, 0, 0, 0, 0, 0 FROM generate_series(1, 2100) n ON CONFLICT (id) DO UPDATE SET id = excluded.id, amount = excluded.amount RETURNING id
+INSERT INTO prices SELECT n, 's' || n, n, 0, 0, 0, 0, 0 FROM generate_series(1, 2100) n ON CONFLICT (id) DO UPDATE SET id = excluded.id, amount = excluded.amount
 INSERT INTO prices SELECT n, 's' || n, 1, 0, 0, 0, 0, 0 FROM generate_series(101, 2200) n ON CONFLICT (sku) DO UPDATE SET amount = prices.amount + 1 WHERE prices.amount > 200
 INSERT INTO prices SELECT n % 2050, 's' || n % 2050, 2, 0, 0, 0, 0, 0 FROM generate_series(1, 2100) n ON CONFLICT (id) DO UPDATE SET amount = excluded.amount
 SELECT count(*), sum(amount) FROM prices

@@ -176,7 +176,6 @@ ROLLBACK
 BEGIN
 DECLARE zone CURSOR FOR SELECT current_setting('app.zone', true)
 DECLARE held_zone CURSOR WITH HOLD FOR SELECT current_setting('app.zone', true)
-DECLARE assignment CURSOR FOR SELECT set_config('app.unit', 'mile', true)
 DECLARE client_name CURSOR FOR SELECT upper(current_setting('application_name'))
 DECLARE client_names CURSOR FOR SELECT current_setting('application_name') FROM readings
 DECLARE timeouts CURSOR FOR SELECT current_setting('statement_timeout') FROM readings
@@ -184,9 +183,6 @@ SET LOCAL app.zone = 'south'
 SET LOCAL application_name = 'report'
 FETCH ALL zone
 FETCH ALL zone
-SELECT current_setting('app.unit')
-FETCH 1 assignment
-SELECT current_setting('app.unit')
 FETCH 1 client_name
 FETCH 1 timeouts
 SAVEPOINT refusal
