@@ -1,12 +1,12 @@
 package io.kiloshard.sql.plan;
 
-import io.kiloshard.sql.analysis.KeyKind;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.syntax.Assignment;
 import io.kiloshard.sql.syntax.Expression;
