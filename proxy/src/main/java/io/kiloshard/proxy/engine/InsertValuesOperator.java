@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.error.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.WriteRules;
@@ -40,7 +41,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link InsertValuesNode}. */
-final class InsertValuesOperator implements Operator {
+public final class InsertValuesOperator implements Operator {
 
   private final QueryEngine engine;
   private final InsertValuesNode node;
@@ -50,6 +51,9 @@ final class InsertValuesOperator implements Operator {
   private final DeferredOperator withEvaluatedKeys;
   private final @Nullable RowRouter router;
 
+  /** See {@link #divertRow}. */
+  private final @Nullable Integer divertedBucket;
+
   /** The statement for all rows, once an execution has had them in one bucket. */
   private volatile @Nullable WholeInsert wholeInsert;
 
@@ -58,6 +62,11 @@ final class InsertValuesOperator implements Operator {
   private record WholeInsert(RenumberedSql text, ShardStatement statement) {}
 
   InsertValuesOperator(QueryEngine engine, InsertValuesNode node, List<PlannedQuery> cellQueries) {
+    this(engine, node, cellQueries, null);
+  }
+
+  private InsertValuesOperator(QueryEngine engine, InsertValuesNode node, List<PlannedQuery> cellQueries, @Nullable Integer divertedBucket) {
+    this.divertedBucket = divertedBucket;
     this.engine = engine;
     this.node = node;
     this.cellQueries = cellQueries;
@@ -65,6 +74,19 @@ final class InsertValuesOperator implements Operator {
     invalidation = node.invalidation();
     withEvaluatedKeys = new DeferredOperator(engine, node.withEvaluatedKeys());
     router = node.table().isDistributed() ? new RowRouter(node.table()) : null;
+  }
+
+  /**
+   * Returns an operator that sends the one row of {@code insert} to {@code bucket}, whatever its
+   * shard key. The caller must roll back if ON CONFLICT does not keep it from being inserted there.
+   */
+  public static Operator divertRow(Operator insert, int bucket) {
+    if (!(insert instanceof InsertValuesOperator values)) {
+      throw SqlException.unsupported(
+          "a locking clause in an upsert is not supported when its row conflicts with one of another shard key",
+          "Lock the rows in a separate statement.");
+    }
+    return new InsertValuesOperator(values.engine, values.node, values.cellQueries, bucket);
   }
 
   @Override
@@ -153,7 +175,11 @@ final class InsertValuesOperator implements Operator {
     if (buckets == null) {
       return withEvaluatedKeys
           .loadOperator(context)
+          .thenApply(operator -> divertedBucket == null ? operator : divertRow(operator, divertedBucket))
           .thenCompose(operator -> operator.execute(context, arguments.parameters()));
+    }
+    if (divertedBucket != null) {
+      return context.getGateway().execute(divertedBucket, createWholeCall(arguments).withRouting(ShardCall.ANY_KEY, false));
     }
     if (buckets.length == 1 || Arrays.stream(buckets).allMatch(bucket -> bucket == buckets[0])) {
       ShardCall call = createWholeCall(arguments);

@@ -90,3 +90,23 @@ INSERT INTO prices SELECT n, 's' || n, n, 0, 0, 0, 0, 0 FROM generate_series(1, 
 INSERT INTO prices SELECT n, 's' || n, 1, 0, 0, 0, 0, 0 FROM generate_series(101, 2200) n ON CONFLICT (sku) DO UPDATE SET amount = prices.amount + 1 WHERE prices.amount > 200
 INSERT INTO prices SELECT n % 2050, 's' || n % 2050, 2, 0, 0, 0, 0, 0 FROM generate_series(1, 2100) n ON CONFLICT (id) DO UPDATE SET amount = excluded.amount
 SELECT count(*), sum(amount) FROM prices
+-- A global key can read the shard key, so a conflicting row must keep its own.
+CREATE TABLE pairs (a int, b int, n int, note text CHECK (a <> b)) WITH (shard_key = 'a')
+CREATE UNIQUE INDEX ON pairs (least(a, b), greatest(a, b))
+INSERT INTO pairs SELECT n, n + 1, 0 FROM generate_series(1, 12) n
+INSERT INTO pairs VALUES (2, 1, 0) ON CONFLICT DO NOTHING
+INSERT INTO pairs VALUES (3, 2, 0), (20, 21, 0), (21, 20, 5), (4, 3, 0), (4, 5, 0) ON CONFLICT DO NOTHING RETURNING *
+INSERT INTO pairs SELECT n + 1, n, n FROM generate_series(1, 14) n ON CONFLICT (least(a, b), greatest(a, b)) DO UPDATE SET n = excluded.a, note = excluded::text RETURNING *
+INSERT INTO pairs VALUES (1, 2, 0), (2, 1, 0) ON CONFLICT (least(a, b), greatest(a, b)) DO UPDATE SET n = 0
+SELECT * FROM pairs ORDER BY 1, 2
+CREATE TABLE bids (a int, b int, n int) WITH (shard_key = 'a')
+CREATE UNIQUE INDEX ON bids (b) WHERE a > n
+INSERT INTO bids VALUES (3, 7, 1)
+INSERT INTO bids VALUES (9, 7, 5) ON CONFLICT DO NOTHING
+SELECT * FROM bids
+CREATE TABLE leases (a int, b int UNIQUE, n int) WITH (shard_key = 'a')
+CREATE FUNCTION delete_expired() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM leases WHERE a = NEW.a AND n = 1; RETURN NEW; END $$
+CREATE TRIGGER delete_expired BEFORE UPDATE ON leases FOR EACH ROW EXECUTE FUNCTION delete_expired()
+INSERT INTO leases VALUES (1, 1, 1), (1, 2, 0)
+REFUSED INSERT INTO leases VALUES (1, 2, 0), (8, 1, 0) ON CONFLICT (b) DO UPDATE SET n = 7
+SELECT * FROM leases ORDER BY 2

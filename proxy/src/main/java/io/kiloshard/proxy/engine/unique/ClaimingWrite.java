@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
@@ -50,6 +51,9 @@ final class ClaimingWrite {
   /** Those of the rows that ON CONFLICT has updated. */
   private final Set<String> updatedShardKeys = new HashSet<>();
 
+  /** For each key of ON CONFLICT, its digests in the rows that run in another row's bucket. */
+  private final Map<ClaimStore, Set<UUID>> divertedKeys = new HashMap<>();
+
   /** The keys that a row of an upsert can free for another. */
   private final Set<ClaimStore> freeableStores = new LinkedHashSet<>();
 
@@ -87,6 +91,11 @@ final class ClaimingWrite {
       predictedStores.add(store);
     }
     hasDeletingTrigger |= isFreedByTrigger;
+  }
+
+  /** Makes the next {@link #executeWrite} fail if it inserts a row with one of {@code claims}. */
+  void setDivertedKeys(ClaimStore arbiter, Collection<Claim> claims) {
+    divertedKeys.put(arbiter, claims.stream().map(Claim::digest).collect(Collectors.toSet()));
   }
 
   /** Makes {@link #findWrittenKey} work for {@code store}. */
@@ -130,6 +139,7 @@ final class ClaimingWrite {
           .filter(row -> row[plan.getVisibleCount() + 1][0] != 't')
           .forEach(row -> updatedShardKeys.add(Claim.decodeText(row[plan.getVisibleCount()])));
     }
+    divertedKeys.forEach((arbiter, digests) -> checkDivertedRows(arbiter, digests, rows));
     if (!earlierHolders.isEmpty() && !hasDeletingTrigger) {
       rows.forEach(this::checkEarlierHolders);
     }
@@ -194,6 +204,19 @@ final class ClaimingWrite {
 
   private boolean mayFreeKey(byte[][] row) {
     return hasDeletingTrigger || row[plan.getVisibleCount() + 1][0] != 't';
+  }
+
+  /** Such a row would be stored with another row's shard key, or in its bucket. */
+  private void checkDivertedRows(ClaimStore arbiter, Set<UUID> digests, List<byte[][]> rows) {
+    for (byte[][] row : digests.isEmpty() ? List.<byte[][]>of() : rows) {
+      Claim claim = Claim.decodeColumns(row, getKeyIndex(arbiter), null);
+      if (claim != null && digests.contains(claim.digest()) && row[plan.getVisibleCount() + 1][0] == 't') {
+        throw SqlException.unsupported(
+            "an upsert is not supported across shards if it frees a key of \"%s\" with which a later row of another shard key conflicts"
+                .formatted(arbiter.getSql().key().name()),
+            "Insert one row in each statement.");
+      }
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.proxy.engine.InsertValuesOperator;
+import io.kiloshard.sql.analysis.KeyColumns;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -124,6 +126,13 @@ record UniqueInsert(
         .findFirst()
         .map(arbiter -> execution.insertWithUnknownKeys(arbiter, canSpeculate))
         .orElseGet(() -> execution.insertSegments(canSpeculate));
+  }
+
+  /** Tests for an arbiter whose value would change if a diverted row took its holder's shard key. */
+  private boolean keepsOwnShardKey() {
+    return arbiters.stream()
+        .flatMap(arbiter -> arbiter.getSql().key().columns().stream())
+        .anyMatch(name -> KeyColumns.dependsOnKey(text.getTable(), name));
   }
 
   private void trackFreeableKeys(QueryContext context, ClaimingWrite write) {
@@ -370,7 +379,7 @@ record UniqueInsert(
     private List<RowRange> splitAtDiversions(RowRange segment) {
       Set<Integer> divertedRows = findDiversions(segment).keySet();
       var bounds = new TreeSet<>(List.of(segment.end()));
-      if (!divertedRows.isEmpty() && plan.text.readsExcludedKeys()) {
+      if (!divertedRows.isEmpty() && (plan.text.readsExcludedKeys() || plan.keepsOwnShardKey())) {
         divertedRows.forEach(rowIndex -> bounds.addAll(List.of(rowIndex, rowIndex + 1)));
       }
       bounds.remove(segment.start());
@@ -383,17 +392,25 @@ record UniqueInsert(
 
     private CompletableFuture<String> executeRows(RowRange range) {
       Map<Integer, String> diversions = findDiversions(range);
+      for (ClaimStore arbiter : plan.arbiters) {
+        Map<Integer, Claim> claims = listClaims(arbiter, range);
+        claims.keySet().retainAll(diversions.keySet());
+        write.setDivertedKeys(arbiter, claims.values());
+      }
       if (diversions.isEmpty() && range.end() - range.start() == plan.text.getRowCount()) {
         return write.executeWrite(whole, parameters);
       }
+      String holder = plan.keepsOwnShardKey() ? diversions.get(range.start()) : null;
       InsertText.RenderedRows rows =
-          plan.text.renderRows(parameters, range.start(), range.end(), diversions);
+          plan.text.renderRows(parameters, range.start(), range.end(), holder == null ? diversions : Map.of());
       if (range.end() - range.start() < plan.text.getRowCount()) {
         WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.text.getTable());
       }
       return plan.variants
           .checkDivertedRows(context, parameters, diversions.keySet())
           .thenCompose(_ -> plan.variants.planRows(context, rows))
+          .thenApply(
+              operator -> holder == null ? operator : InsertValuesOperator.divertRow(operator, plan.arbiters.getFirst().findRowBucket(holder)))
           .thenCompose(
               operator ->
                   write
