@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.error.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.WriteRules;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
@@ -65,7 +65,11 @@ public final class InsertValuesOperator implements Operator {
     this(engine, node, cellQueries, null);
   }
 
-  private InsertValuesOperator(QueryEngine engine, InsertValuesNode node, List<PlannedQuery> cellQueries, @Nullable Integer divertedBucket) {
+  private InsertValuesOperator(
+      QueryEngine engine,
+      InsertValuesNode node,
+      List<PlannedQuery> cellQueries,
+      @Nullable Integer divertedBucket) {
     this.divertedBucket = divertedBucket;
     this.engine = engine;
     this.node = node;
@@ -175,11 +179,15 @@ public final class InsertValuesOperator implements Operator {
     if (buckets == null) {
       return withEvaluatedKeys
           .loadOperator(context)
-          .thenApply(operator -> divertedBucket == null ? operator : divertRow(operator, divertedBucket))
+          .thenApply(
+              operator -> divertedBucket == null ? operator : divertRow(operator, divertedBucket))
           .thenCompose(operator -> operator.execute(context, arguments.parameters()));
     }
     if (divertedBucket != null) {
-      return context.getGateway().execute(divertedBucket, createWholeCall(arguments).withRouting(ShardCall.ANY_KEY, false));
+      return context
+          .getGateway()
+          .execute(
+              divertedBucket, createWholeCall(arguments).withRouting(ShardCall.ANY_KEY, false));
     }
     if (buckets.length == 1 || Arrays.stream(buckets).allMatch(bucket -> bucket == buckets[0])) {
       ShardCall call = createWholeCall(arguments);

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
@@ -14,6 +13,7 @@ import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -210,7 +210,9 @@ final class ClaimingWrite {
   private void checkDivertedRows(ClaimStore arbiter, Set<UUID> digests, List<byte[][]> rows) {
     for (byte[][] row : digests.isEmpty() ? List.<byte[][]>of() : rows) {
       Claim claim = Claim.decodeColumns(row, getKeyIndex(arbiter), null);
-      if (claim != null && digests.contains(claim.digest()) && row[plan.getVisibleCount() + 1][0] == 't') {
+      if (claim != null
+          && digests.contains(claim.digest())
+          && row[plan.getVisibleCount() + 1][0] == 't') {
         throw SqlException.unsupported(
             "an upsert is not supported across shards if it frees a key of \"%s\" with which a later row of another shard key conflicts"
                 .formatted(arbiter.getSql().key().name()),

@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.proxy.engine.InsertValuesOperator;
-import io.kiloshard.sql.analysis.KeyColumns;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,10 +13,12 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.proxy.engine.InsertValuesOperator;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.analysis.KeyColumns;
 import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.InsertText;
 import io.kiloshard.sql.syntax.Insert;
@@ -128,7 +128,9 @@ record UniqueInsert(
         .orElseGet(() -> execution.insertSegments(canSpeculate));
   }
 
-  /** Tests for an arbiter whose value would change if a diverted row took its holder's shard key. */
+  /**
+   * Tests for an arbiter whose value would change if a diverted row took its holder's shard key.
+   */
   private boolean keepsOwnShardKey() {
     return arbiters.stream()
         .flatMap(arbiter -> arbiter.getSql().key().columns().stream())
@@ -402,7 +404,8 @@ record UniqueInsert(
       }
       String holder = plan.keepsOwnShardKey() ? diversions.get(range.start()) : null;
       InsertText.RenderedRows rows =
-          plan.text.renderRows(parameters, range.start(), range.end(), holder == null ? diversions : Map.of());
+          plan.text.renderRows(
+              parameters, range.start(), range.end(), holder == null ? diversions : Map.of());
       if (range.end() - range.start() < plan.text.getRowCount()) {
         WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.text.getTable());
       }
@@ -410,7 +413,11 @@ record UniqueInsert(
           .checkDivertedRows(context, parameters, diversions.keySet())
           .thenCompose(_ -> plan.variants.planRows(context, rows))
           .thenApply(
-              operator -> holder == null ? operator : InsertValuesOperator.divertRow(operator, plan.arbiters.getFirst().findRowBucket(holder)))
+              operator ->
+                  holder == null
+                      ? operator
+                      : InsertValuesOperator.divertRow(
+                          operator, plan.arbiters.getFirst().findRowBucket(holder)))
           .thenCompose(
               operator ->
                   write
