@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement's result does not depend on what its backend has run for other clients. */
 class SharedBackendTest extends AgentFixture {
@@ -171,6 +172,24 @@ class SharedBackendTest extends AgentFixture {
 
   @Test
   void manySessionsShareBackendsAndFailAtMostOnce() {
+    shareBackends();
+
+    assertThat(runCallAfterWrite("fine")).isEqualTo("40001");
+    assertThat(runCallAfterWrite("fine")).isNotEqualTo("40001");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-shared-backend-state.md",
+      withExceptions = AssertionError.class)
+  void changedSearchPathCausesNoErrorOnABusyShard() {
+    shareBackends();
+
+    assertThat(runCallAfterWrite("fine")).isNotEqualTo("40001");
+  }
+
+  /** Lets many sessions compile a function, and then starts a new session. */
+  private void shareBackends() {
     setParameter("search_path", "coarse");
     createFunction(
         "get_pid() RETURNS int", "DECLARE v amount := 0; BEGIN RETURN pg_backend_pid(); END");
@@ -182,8 +201,6 @@ class SharedBackendTest extends AgentFixture {
     assertThat(pids).hasSizeLessThan(100);
 
     proxy.queryId = QueryIds.createQueryId(QueryIds.createSessionId(), 1);
-    assertThat(runCallAfterWrite("fine")).isEqualTo("40001");
-    assertThat(runCallAfterWrite("fine")).isNotEqualTo("40001");
   }
 
   private String runCallAfterWrite(String searchPath) {
