@@ -65,7 +65,7 @@ public final class ControllerServer implements AutoCloseable {
         new PeriodicTask(LoadMonitor.SAMPLE_INTERVAL, loadMonitor::sampleLoad)
             .startThread("load-sampler");
     replication = new ReplicationManager(config, store, client);
-    backups = new BackupService(config, configFile, store, state);
+    backups = new BackupService(config, configFile, nodeName, store, state);
   }
 
   public static ControllerServer start(ClusterConfig config, Path configFile, String nodeName) {

@@ -3,7 +3,6 @@ package io.kiloshard.id;
 import io.kiloshard.core.config.ServerNumbers;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.metadata.ClaimedIdNumbers;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.metadata.Versioned;
 import java.io.IOException;
@@ -34,15 +33,16 @@ final class DurableCeilingStore implements CeilingStore {
   }
 
   private final MetadataStore metadata;
-  private final int serverNumber;
+  private final ServerNumberCheck numberCheck;
   private final String recordPath;
   private final Path dataDirectory;
   private final Path markFile;
   private boolean writeFailing;
 
-  DurableCeilingStore(MetadataStore metadata, int serverNumber, Path dataDirectory) {
+  DurableCeilingStore(
+      MetadataStore metadata, int serverNumber, Path dataDirectory, ServerNumberCheck numberCheck) {
     this.metadata = metadata;
-    this.serverNumber = serverNumber;
+    this.numberCheck = numberCheck;
     this.recordPath = RECORD_PREFIX + serverNumber;
     this.dataDirectory = dataDirectory;
     this.markFile = dataDirectory.resolve(MARK_FILE_NAME);
@@ -85,7 +85,7 @@ final class DurableCeilingStore implements CeilingStore {
     if (expectedVersion != ABSENT.version()) {
       return metadata.replaceRecord(recordPath, ceiling, expectedVersion);
     }
-    ClaimedIdNumbers.checkUnclaimed(metadata, serverNumber);
+    numberCheck.claimNumber();
     return metadata.createRecord(recordPath, ceiling);
   }
 

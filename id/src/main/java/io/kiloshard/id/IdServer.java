@@ -4,7 +4,7 @@ import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
-import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.config.ServerNumbers;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.metrics.MetricsServer;
@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
 /** The id-server role: one event loop issues IDs while another thread keeps the lease ahead. */
 public final class IdServer implements AutoCloseable {
   /** An ID has 3 bits for the server number. */
-  public static final int NUMBER_COUNT = 8;
+  public static final int NUMBER_COUNT = ServerNumbers.ID_NUMBER_COUNT;
 
   /** Request: kind byte and int32 count. Reply: server number byte and int64 first position. */
   static final byte ALLOCATE_FRAME_TYPE = 16;
@@ -68,7 +68,11 @@ public final class IdServer implements AutoCloseable {
     metadata = MetadataStore.connect(config);
     controlClient = new ControlClient(security);
     var store =
-        new DurableCeilingStore(metadata, serverNumber, config.getNodeDirectory(node.name()));
+        new DurableCeilingStore(
+            metadata,
+            serverNumber,
+            config.getNodeDirectory(node.name()),
+            new ServerNumberCheck(config, node.name(), metadata, controlClient));
     Holder holder = createHolder(config, node);
     var witnesses = new PinnedWitnesses(holder.witnesses());
     var leaser =
@@ -108,13 +112,18 @@ public final class IdServer implements AutoCloseable {
   }
 
   public static int getServerNumber(ClusterConfig config, String nodeName) {
-    return (config.getInt(Setting.FIRST_ID_SERVER_NUMBER) + config.getNodeIndex(nodeName))
-        % NUMBER_COUNT;
+    return ServerNumbers.listIdNumbers(config).get(config.getNodeIndex(nodeName));
   }
 
-  /** Makes the server that later starts in {@code directory} issue no ID below the ceiling. */
-  public static void reserveIdsBelow(Path directory, long ceilingMillis) throws IOException {
+  /**
+   * Makes the server {@code nodeName} of a restored cluster issue no ID below {@code
+   * ceilingMillis}, under the number that the restore has checked.
+   */
+  public static void reserveIdsBelow(ClusterConfig config, String nodeName, long ceilingMillis)
+      throws IOException {
+    Path directory = config.getNodeDirectory(nodeName);
     DurableCeilingStore.writeMarkFile(directory, ceilingMillis);
+    ServerNumberCheck.confirmNumber(directory, getServerNumber(config, nodeName));
   }
 
   public static IdServer start(ClusterConfig config, String nodeName) {

@@ -52,10 +52,10 @@ final class LeaseLoop implements Runnable {
 
   @Override
   public void run() {
-    boolean failing = false;
+    String failure = null;
     while (!Thread.currentThread().isInterrupted()) {
       try {
-        if (failing) {
+        if (failure != null) {
           Thread.sleep(RETRY_DELAY);
         }
         adjustClock();
@@ -68,15 +68,15 @@ final class LeaseLoop implements Runnable {
           witness.loadGenerations(number -> DurableCeilingStore.readGeneration(metadata, number));
         }
         logTakeover();
-        failing = false;
+        failure = null;
         LockSupport.parkNanos(RENEWAL_INTERVAL_NANOS);
       } catch (InterruptedException e) {
         return;
       } catch (RuntimeException e) {
-        if (!failing) {
-          LOG.warn("Cannot renew the ID lease: {}", e.toString());
+        if (!e.toString().equals(failure)) {
+          failure = e.toString();
+          LOG.warn("Cannot renew the ID lease: {}", failure);
         }
-        failing = true;
       }
     }
   }

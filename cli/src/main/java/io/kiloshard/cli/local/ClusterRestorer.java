@@ -11,6 +11,7 @@ import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.ServerNumbers;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.ShardInfo;
@@ -28,7 +29,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Restores the nodes of this host from an archive. It starts none of them. */
@@ -39,7 +39,6 @@ public final class ClusterRestorer {
   private final Archive archive;
   private final RestorePoint point;
   private final ClusterConfig original;
-  private final IdNumberClaims claims;
   private final boolean reusesIdNumbers;
 
   /** With {@code reusesIdNumbers}, the operator has stopped each cluster with equal ID numbers. */
@@ -49,11 +48,10 @@ public final class ClusterRestorer {
     this.archive = archive;
     this.point = point;
     original = archive.readConfig();
-    claims = archive.findSharedIdNumberClaims();
   }
 
   public RestoreStaging openStaging(Path dataDirectory) throws IOException {
-    return RestoreStaging.open(dataDirectory, claims);
+    return RestoreStaging.open(dataDirectory, archive);
   }
 
   public int getOriginalPort() {
@@ -99,23 +97,23 @@ public final class ClusterRestorer {
     List<NodeConfig> nodes =
         config.nodes().stream().filter(node -> NodeProbe.isLocalHost(node.host())).toList();
     Path temporaryDirectory = staging.begin(config, nodes, newConfigFile);
-    // Without numbers, this only finds an archive that is read-only.
-    addClaims(config, List.of());
-    checkIdNumbers(config);
+    // Without numbers, this only checks.
+    claimIdNumbers(config, List.of());
     List<ShardInfo> shards =
         nodes.stream().flatMap(node -> point.routing().findShard(node.name()).stream()).toList();
     Set<DatabaseLocale> locales =
         restoreShards(config, shards, temporaryDirectory, progressListener);
     // The claims follow the long step, since the directory of a killed restore may be deleted.
-    claimIdNumbers(config);
+    IdNumberClaims claims = claimIdNumbers(config, ServerNumbers.listIdNumbers(config));
     long idCeilingMillis = computeIdCeilingMillis();
     for (NodeConfig node : nodes) {
       if (node.role() == Role.CONTROLLER) {
         staging.installDirectory(temporaryDirectory, node.name());
         RestoredState.writePoint(config, node.name(), point);
+        RestoredState.writeArchiveDirectories(config, node.name(), claims);
       } else if (node.role() == Role.ID_SERVER) {
         staging.installDirectory(temporaryDirectory, node.name());
-        IdServer.reserveIdsBelow(config.getNodeDirectory(node.name()), idCeilingMillis);
+        IdServer.reserveIdsBelow(config, node.name(), idCeilingMillis);
       }
     }
     for (ShardInfo shard : shards) {
@@ -187,12 +185,22 @@ public final class ClusterRestorer {
     }
   }
 
-  private void claimIdNumbers(ClusterConfig config) throws IOException {
-    addClaims(config, listIdNumbers(config));
+  private IdNumberClaims claimIdNumbers(ClusterConfig config, List<Integer> numbers)
+      throws IOException {
+    IdNumberClaims claims = IdNumberClaims.findForRestore(archive);
+    if (!claims.unreachableDirectories().isEmpty() && !reusesIdNumbers) {
+      throw new IOException(
+          ("the ID server numbers of related clusters are recorded in the archives %s, which this host lacks or has only as a copy."
+                  + " Mount them, or stop for good each cluster that uses one of the numbers %s and pass --reuse-id-numbers")
+              .formatted(claims.unreachableDirectories(), ServerNumbers.listIdNumbers(config)));
+    }
+    addClaims(claims, config, numbers);
     checkIdNumbers(config);
+    return claims;
   }
 
-  private void addClaims(ClusterConfig config, List<Integer> numbers) throws IOException {
+  private void addClaims(IdNumberClaims claims, ClusterConfig config, List<Integer> numbers)
+      throws IOException {
     try {
       claims.addClaims(config, numbers);
     } catch (IOException e) {
@@ -205,7 +213,7 @@ public final class ClusterRestorer {
   }
 
   private void checkIdNumbers(ClusterConfig config) throws IOException {
-    List<Integer> numbers = listIdNumbers(config);
+    List<Integer> numbers = ServerNumbers.listIdNumbers(config);
     NavigableSet<Integer> usedNumbers = listUsedIdNumbers(config);
     int firstNumber = selectFirstIdNumber(config);
     if (!Collections.disjoint(numbers, usedNumbers) && numbers.getFirst() != firstNumber) {
@@ -226,21 +234,11 @@ public final class ClusterRestorer {
     int firstUnused = listUsedIdNumbers(config).last() + 1;
     return firstUnused + config.getNodes(Role.ID_SERVER).size() <= IdServer.NUMBER_COUNT
         ? firstUnused
-        : (listIdNumbers(original).getLast() + 1) % IdServer.NUMBER_COUNT;
+        : (ServerNumbers.listIdNumbers(original).getLast() + 1) % IdServer.NUMBER_COUNT;
   }
 
-  /** If the original is a restored cluster, the numbers before its own are its predecessors'. */
   private NavigableSet<Integer> listUsedIdNumbers(ClusterConfig config) throws IOException {
-    NavigableSet<Integer> numbers = claims.listOtherNumbers(config);
-    numbers.addAll(listIdNumbers(original));
-    IntStream.range(0, original.getInt(Setting.FIRST_ID_SERVER_NUMBER)).forEach(numbers::add);
-    return numbers;
-  }
-
-  private static List<Integer> listIdNumbers(ClusterConfig config) {
-    return config.getNodes(Role.ID_SERVER).stream()
-        .map(node -> IdServer.getServerNumber(config, node.name()))
-        .toList();
+    return IdNumberClaims.findForRestore(archive).listOtherNumbers(config);
   }
 
   private static Set<String> listHosts(ClusterConfig config) {

@@ -3,6 +3,7 @@ package io.kiloshard.cli.local;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.IdNumberClaims;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -41,24 +42,24 @@ public final class RestoreStaging implements AutoCloseable {
       boolean ownsClaims) {}
 
   private final Path root;
-  private final IdNumberClaims claims;
+  private final Archive archive;
   private final FileChannel lockChannel;
 
-  private RestoreStaging(Path root, IdNumberClaims claims, FileChannel lockChannel) {
+  private RestoreStaging(Path root, Archive archive, FileChannel lockChannel) {
     this.root = root;
-    this.claims = claims;
+    this.archive = archive;
     this.lockChannel = lockChannel;
   }
 
   /** Excludes other restores into {@code root}, and undoes an interrupted one. */
-  public static RestoreStaging open(Path root, IdNumberClaims claims) throws IOException {
+  public static RestoreStaging open(Path root, Archive archive) throws IOException {
     Path directory = Files.createDirectories(root.resolve(DIRECTORY_NAME));
     FileChannel channel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
     try {
       if (!tryLock(channel)) {
         throw new IOException("another restore into " + root + " is running");
       }
-      var staging = new RestoreStaging(root, claims, channel);
+      var staging = new RestoreStaging(root, archive, channel);
       staging.rollBack();
       return staging;
     } catch (IOException | RuntimeException e) {
@@ -136,7 +137,7 @@ public final class RestoreStaging implements AutoCloseable {
         deleteIfContains(root.resolve(pending.configFileName()), pending.config().secret());
       }
       if (pending.ownsClaims()) {
-        claims.removeClaims(pending.config());
+        IdNumberClaims.findForRestore(archive).removeClaims(pending.config());
       }
       deleteRecord();
     }

@@ -12,14 +12,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -34,7 +35,7 @@ import java.util.zip.GZIPOutputStream;
  */
 public final class Archive {
   private static final String CONFIG_FILE_NAME = "cluster.json";
-  private static final String LOCATIONS_FILE_NAME = "locations";
+  private static final String LOCATIONS_FILE_NAME = "locations.json";
   private static final String POINT_PREFIX = "point-";
 
   private final Path directory;
@@ -114,44 +115,55 @@ public final class Archive {
     return config.deriveSecret("backup");
   }
 
-  IdNumberClaims getIdNumberClaims() {
-    return new IdNumberClaims(directory.resolve("id-numbers"), List.of());
+  String getDirectory() {
+    return directory.toAbsolutePath().normalize().toString();
   }
 
-  /** Includes the claims in each of the cluster's archive directories that this host can read. */
-  public IdNumberClaims findSharedIdNumberClaims() throws IOException {
-    String clusterId = readConfig().secret();
-    return new IdNumberClaims(
-        getIdNumberClaims().directory(),
-        readLocations().stream()
-            .filter(location -> belongsToCluster(location, clusterId))
-            .map(location -> new Archive(Path.of(location)).getIdNumberClaims().directory())
-            .toList());
+  Path getClaimDirectory() {
+    return directory.resolve("id-numbers");
   }
 
-  /** Records the directories in which the cluster has archived, for this archive and its copies. */
-  void writeLocations(Set<String> locations) throws IOException {
-    if (!readLocations().equals(locations)) {
-      DurableFiles.writeAtomically(
-          directory.resolve(LOCATIONS_FILE_NAME), String.join("\n", new TreeSet<>(locations)));
+  /** Returns the file names of the {@link IdNumberClaims}, which start with their number. */
+  List<String> listClaimNames() throws IOException {
+    return Files.notExists(getClaimDirectory())
+        ? List.of()
+        : listNames(getClaimDirectory()).stream().filter(name -> name.matches("\\d-.+")).toList();
+  }
+
+  /** Throws if the archive is read-only, also without {@code names}. */
+  void createClaims(Collection<String> names) throws IOException {
+    Path parent = getClaimDirectory();
+    if (Files.notExists(parent)) {
+      Files.createDirectories(parent);
+      DurableFiles.syncPath(directory);
     }
+    if (!Files.isWritable(parent)) {
+      throw new AccessDeniedException(parent.toString());
+    }
+    for (String name : names) {
+      Files.write(parent.resolve(name), new byte[0]);
+    }
+    DurableFiles.syncPath(parent);
   }
 
-  /** A damaged file must prevent no restore. */
-  private Set<String> readLocations() throws IOException {
+  /** Returns a number that a rename keeps and a copy changes. */
+  long readInode() throws IOException {
+    return (Long) Files.getAttribute(getPointDirectory(), "unix:ino");
+  }
+
+  void writeLocations(ArchiveLocations locations) throws IOException {
+    DurableFiles.writeAtomically(directory.resolve(LOCATIONS_FILE_NAME), Json.encode(locations));
+  }
+
+  Optional<ArchiveLocations> readLocations() throws IOException {
     Path file = directory.resolve(LOCATIONS_FILE_NAME);
-    return Files.notExists(file)
-        ? Set.of()
-        : new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
-            .lines()
-            .collect(Collectors.toSet());
-  }
-
-  private static boolean belongsToCluster(String location, String clusterId) {
     try {
-      return new Archive(Path.of(location)).readConfig().secret().equals(clusterId);
-    } catch (IOException | InvalidPathException e) {
-      return false;
+      return Files.notExists(file)
+          ? Optional.empty()
+          : Optional.of(Json.MAPPER.readValue(Files.readAllBytes(file), ArchiveLocations.class));
+    } catch (JsonProcessingException e) {
+      throw new IOException(
+          file + " is damaged; delete it if no other cluster was restored from this archive", e);
     }
   }
 

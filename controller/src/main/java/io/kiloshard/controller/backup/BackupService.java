@@ -10,8 +10,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
-import io.kiloshard.metadata.ClaimedIdNumbers;
 import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.metadata.RelatedArchives;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -43,22 +43,29 @@ public final class BackupService {
   private final Path configFile;
   private final MetadataStore store;
   private final ClusterState clusterState;
+  private final IdNumberRegistry idNumbers;
   private volatile BackupState cachedState = BackupState.NONE;
   private ClusterConfig latestConfig;
 
   public BackupService(
-      ClusterConfig config, Path configFile, MetadataStore store, ClusterState clusterState) {
+      ClusterConfig config,
+      Path configFile,
+      String nodeName,
+      MetadataStore store,
+      ClusterState clusterState) {
     this.config = config;
     this.configFile = configFile;
     latestConfig = config;
     this.store = store;
     this.clusterState = clusterState;
+    idNumbers = new IdNumberRegistry(config, nodeName, store);
     store.watchRecord(RECORD_PATH, BackupState.class, state -> cachedState = state);
   }
 
   public void install(ControlMethods methods, MeterRegistry registry) {
     methods.registerMethod(REQUEST_METHOD, Request.class, this::acceptRequest);
     methods.registerMethod(STATE_METHOD, Empty.class, _ -> cachedState);
+    methods.registerMethod(RelatedArchives.CLAIM_METHOD, Integer.class, idNumbers::claimNumber);
     Gauge.builder("kiloshard.backup.failing", () -> cachedState.error() == null ? 0 : 1)
         .register(registry);
     Gauge.builder("kiloshard.backup.point.age.seconds", this::computePointAge).register(registry);
@@ -124,12 +131,17 @@ public final class BackupService {
     private long requestMillis;
     private long nextRoundNanos;
     private boolean isStopped = true;
+    private boolean hasStoredDirectories;
 
     Schedule(ClusterArchiver archiver) {
       this.archiver = archiver;
     }
 
     void runDueRound() throws IOException, InterruptedException {
+      if (!hasStoredDirectories) {
+        idNumbers.storeInheritedDirectories();
+        hasStoredDirectories = true;
+      }
       BackupState request = cachedState;
       if (request.requestMillis() != requestMillis) {
         archiver.close();
@@ -149,9 +161,7 @@ public final class BackupService {
       }
       try {
         Archive archive = Archive.openForCluster(Path.of(request.directory()), readLatestConfig());
-        ClaimedIdNumbers.storeNumbers(
-            store, request.directory(), archive.getIdNumberClaims().listOtherNumbers(config));
-        archive.writeLocations(ClaimedIdNumbers.listArchives(store));
+        idNumbers.registerArchive(archive);
         Optional<RestorePoint> point = archiver.createPoint(archive, requestMillis);
         recordResult(state -> point.map(state::withPoint).orElse(state.withError(null)));
       } catch (IOException e) {

@@ -144,7 +144,7 @@ final class ClusterArchiver implements AutoCloseable {
             .filter(number -> number < firstNumber || number >= endNumber)
             .toList();
     if (!numbers.isEmpty()) {
-      archive.getIdNumberClaims().addClaims(config, numbers);
+      archive.createClaims(IdNumberClaims.formatNames(config, numbers));
     }
   }
 

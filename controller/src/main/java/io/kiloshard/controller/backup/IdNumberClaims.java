@@ -1,81 +1,138 @@
 package io.kiloshard.controller.backup;
 
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.config.ServerNumbers;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
- * The ID server numbers of the clusters that were restored from one archive, as one empty file for
- * each number and cluster. A cluster creates its files before it lists the others', so of two
- * concurrent claims at least one sees the other.
+ * The ID server numbers of related clusters, as one empty file for each number and cluster. They
+ * are complete only in the current archive of each cluster, which is neither a copy nor superseded.
+ * A cluster creates its files before it lists the others', so of two concurrent claims at least one
+ * sees the other.
  *
- * @param relatedDirectories those of the cluster's other archives, and of the one that was copied
+ * @param directoriesByClusterId where each current archive was found or expected
+ * @param unreachableDirectories those of the current archives that this host did not find
  */
-public record IdNumberClaims(Path directory, List<Path> relatedDirectories) {
+public record IdNumberClaims(
+    List<Archive> archives,
+    Map<String, String> directoriesByClusterId,
+    List<String> unreachableDirectories) {
   private static final int CLUSTER_NAME_LENGTH = 16;
 
-  /** Returns the numbers that restored clusters other than that of {@code config} have claimed. */
+  /** Returns the claims that a restore from {@code source} must respect. */
+  public static IdNumberClaims findForRestore(Archive source) throws IOException {
+    var directories = new HashMap<String, String>();
+    source.readLocations().ifPresent(stored -> directories.putAll(stored.directoriesByClusterId()));
+    String clusterId = source.readConfig().secret();
+    String recordedDirectory = directories.getOrDefault(clusterId, source.getDirectory());
+    directories.put(
+        clusterId,
+        findCurrentArchive(clusterId, source.getDirectory())
+            .map(Archive::getDirectory)
+            .orElse(recordedDirectory));
+    IdNumberClaims claims = findInDirectories(directories);
+    var archives = new ArrayList<>(claims.archives);
+    archives.add(source);
+    return new IdNumberClaims(
+        archives, claims.directoriesByClusterId, claims.unreachableDirectories);
+  }
+
+  static IdNumberClaims findInDirectories(Map<String, String> directoriesByClusterId) {
+    var archives = new ArrayList<Archive>();
+    var currentDirectories = new HashMap<>(directoriesByClusterId);
+    var unreachableDirectories = new ArrayList<String>();
+    directoriesByClusterId.forEach(
+        (clusterId, directory) ->
+            findCurrentArchive(clusterId, directory)
+                .ifPresentOrElse(
+                    archive -> {
+                      archives.add(archive);
+                      currentDirectories.put(clusterId, archive.getDirectory());
+                    },
+                    () -> unreachableDirectories.add(directory)));
+    return new IdNumberClaims(archives, currentDirectories, unreachableDirectories);
+  }
+
+  /** Follows the locations from a copy to its source, and from there to each successor. */
+  private static Optional<Archive> findCurrentArchive(String clusterId, String firstDirectory) {
+    var visitedDirectories = new HashSet<String>();
+    try {
+      for (String directory = firstDirectory;
+          directory != null && visitedDirectories.add(directory); ) {
+        Archive archive = Archive.open(Path.of(directory));
+        if (!archive.readConfig().secret().equals(clusterId)) {
+          break;
+        }
+        // Commit 593509b0 has recorded no locations.
+        ArchiveLocations locations = archive.readLocations().orElse(null);
+        if (locations == null || locations.inode() == archive.readInode()) {
+          return Optional.of(archive);
+        }
+        directory = locations.directoriesByClusterId().get(clusterId);
+      }
+      return Optional.empty();
+    } catch (IOException | InvalidPathException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the numbers of the related clusters other than that of {@code config}. */
   public NavigableSet<Integer> listOtherNumbers(ClusterConfig config) throws IOException {
     var numbers = new TreeSet<Integer>();
-    for (Path file : listFiles()) {
-      String name = file.getFileName().toString();
-      if (name.matches("\\d-.+") && !name.endsWith(formatSuffix(config))) {
-        numbers.add(Integer.parseInt(name.substring(0, 1)));
+    for (Archive archive : archives) {
+      for (String name : archive.listClaimNames()) {
+        if (!name.endsWith(formatSuffix(config))) {
+          numbers.add(Integer.parseInt(name.substring(0, 1)));
+        }
+      }
+      ClusterConfig archived = archive.readConfig();
+      if (!archived.secret().equals(Archive.identifyCluster(config))) {
+        numbers.addAll(ServerNumbers.listPredecessorIdNumbers(archived));
+        numbers.addAll(ServerNumbers.listIdNumbers(archived));
       }
     }
     return numbers;
   }
 
-  /** Throws if {@link #directory} is read-only. A related directory is then skipped. */
+  /** Writes to every archive that is writable, and then throws if one was not. */
   public void addClaims(ClusterConfig config, Collection<Integer> numbers) throws IOException {
-    for (Path related : relatedDirectories) {
-      if (Files.isWritable(Files.exists(related) ? related : related.resolve("..").normalize())) {
-        createFiles(related, config, numbers);
+    IOException failure = null;
+    for (Archive archive : archives) {
+      try {
+        archive.createClaims(formatNames(config, numbers));
+      } catch (IOException e) {
+        failure = e;
       }
     }
-    createFiles(directory, config, numbers);
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   public void removeClaims(ClusterConfig config) throws IOException {
-    for (Path file : listFiles()) {
-      if (file.toString().endsWith(formatSuffix(config))) {
-        Files.deleteIfExists(file);
+    for (Archive archive : archives) {
+      for (String name : archive.listClaimNames()) {
+        if (name.endsWith(formatSuffix(config))) {
+          Files.deleteIfExists(archive.getClaimDirectory().resolve(name));
+        }
       }
     }
   }
 
-  private static void createFiles(Path parent, ClusterConfig config, Collection<Integer> numbers)
-      throws IOException {
-    if (Files.notExists(parent)) {
-      Files.createDirectories(parent);
-      DurableFiles.syncPath(parent.resolve(".."));
-    }
-    if (!Files.isWritable(parent)) {
-      throw new AccessDeniedException(parent.toString());
-    }
-    for (int number : numbers) {
-      Files.write(parent.resolve(number + formatSuffix(config)), new byte[0]);
-    }
-    DurableFiles.syncPath(parent);
-  }
-
-  private List<Path> listFiles() throws IOException {
-    var files = new ArrayList<Path>();
-    for (Path parent : Stream.concat(Stream.of(directory), relatedDirectories.stream()).toList()) {
-      if (!Files.notExists(parent)) {
-        Archive.listNames(parent).forEach(name -> files.add(parent.resolve(name)));
-      }
-    }
-    return files;
+  static List<String> formatNames(ClusterConfig config, Collection<Integer> numbers) {
+    return numbers.stream().map(number -> number + formatSuffix(config)).toList();
   }
 
   private static String formatSuffix(ClusterConfig config) {

@@ -9,15 +9,19 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.metadata.RelatedArchives;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** The first routing table and move plan of a restored cluster, in each controller's directory. */
 public final class RestoredState {
   private static final String FILE_NAME = "restore-point.json";
+  private static final String ARCHIVES_FILE_NAME = "related-archives.json";
 
   private RestoredState() {}
 
@@ -25,6 +29,22 @@ public final class RestoredState {
       throws IOException {
     Files.createDirectories(config.getNodeDirectory(nodeName));
     DurableFiles.writeAtomically(getFile(config, nodeName), Json.encode(point));
+  }
+
+  /** Records where the numbers of related clusters are, for an ID server that is added later. */
+  public static void writeArchiveDirectories(
+      ClusterConfig config, String nodeName, IdNumberClaims claims) throws IOException {
+    DurableFiles.writeAtomically(
+        config.getNodeDirectory(nodeName).resolve(ARCHIVES_FILE_NAME),
+        Json.encode(new RelatedArchives(claims.directoriesByClusterId(), Set.of())));
+  }
+
+  static Map<String, String> readArchiveDirectories(ClusterConfig config, String nodeName)
+      throws IOException {
+    Path file = config.getNodeDirectory(nodeName).resolve(ARCHIVES_FILE_NAME);
+    return Files.exists(file)
+        ? Json.decode(Files.readAllBytes(file), RelatedArchives.class).directoriesByClusterId()
+        : Map.of();
   }
 
   public static boolean exists(ClusterConfig config, String nodeName) {
