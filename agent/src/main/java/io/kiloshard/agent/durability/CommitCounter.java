@@ -57,6 +57,7 @@ public final class CommitCounter {
   private final NavigableMap<Long, Long> startMarkByEpoch;
   private final RecentCommits recentCommits = new RecentCommits();
   private volatile long value;
+  private volatile long markNanos = System.nanoTime();
   private long version;
 
   private CommitCounter(NavigableMap<Long, Long> startMarkByEpoch, long acceptedEpoch) {
@@ -147,6 +148,7 @@ public final class CommitCounter {
     long counter = epoch << EPOCH_SHIFT | offset;
     if (counter > value) {
       value = counter;
+      markNanos = System.nanoTime();
     }
     version++;
     return value;
@@ -158,6 +160,11 @@ public final class CommitCounter {
    */
   long getVersion() {
     return version;
+  }
+
+  /** Returns when the counter last advanced. A later {@link #getValue} includes that mark. */
+  long getMarkNanos() {
+    return markNanos;
   }
 
   long[] listRecentXids() {

@@ -19,14 +19,20 @@ public final class CommitRecorder {
   private final ShardRuntime runtime;
   private final CommitCounter history;
   private final CommitRecordFile file;
+  private final MetadataSaves metadataSaves;
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
   private long lastWriteVersion = -1;
   private @Nullable CompletableFuture<Void> queuedWrite;
 
-  CommitRecorder(ShardRuntime runtime, CommitCounter history, CommitRecordFile file) {
+  CommitRecorder(
+      ShardRuntime runtime,
+      CommitCounter history,
+      CommitRecordFile file,
+      MetadataSaves metadataSaves) {
     this.runtime = runtime;
     this.history = history;
     this.file = file;
+    this.metadataSaves = metadataSaves;
   }
 
   /** Completes on the event loop once every commit counted so far is recorded, and never fails. */
@@ -53,6 +59,7 @@ public final class CommitRecorder {
         () -> {
           try {
             file.saveCommits(history);
+            metadataSaves.awaitRecentCounter(runtime.getShardId());
           } finally {
             runtime.getEventLoop().execute(() -> finishWrite(write));
           }

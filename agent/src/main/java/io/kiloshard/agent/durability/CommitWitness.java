@@ -65,6 +65,7 @@ public final class CommitWitness implements AutoCloseable {
 
   private final AgentContext agent;
   private final PartnerWitness partners;
+  private final MetadataSaves metadataSaves;
   private final Path file;
   private final String recordPath;
   private final Map<Integer, Long> counters = new ConcurrentHashMap<>();
@@ -81,6 +82,7 @@ public final class CommitWitness implements AutoCloseable {
   private CommitWitness(AgentContext agent) {
     this.agent = agent;
     partners = new PartnerWitness(agent, this::checkActiveShard);
+    metadataSaves = new MetadataSaves(agent);
     file = agent.getConfig().getNodeDirectory(agent.getName()).resolve("commit-counters.json");
     recordPath = RECORD_PREFIX + agent.getName();
   }
@@ -146,7 +148,7 @@ public final class CommitWitness implements AutoCloseable {
     checkedShards.put(shardId, new CheckedShard(runtime, history));
     checkCounters(runtime, history);
     histories.put(shardId, history);
-    var recorder = new CommitRecorder(runtime, history, recordFile);
+    var recorder = new CommitRecorder(runtime, history, recordFile, metadataSaves);
     runtime.putService(CommitRecorder.class, recorder);
     runtime.awaitOnLoop(recorder::recordCommits);
   }
@@ -326,7 +328,12 @@ public final class CommitWitness implements AutoCloseable {
     if (!isMetadataLoaded) {
       loadMetadata(store);
     }
-    Thread.sleep(SAVE_INTERVAL);
+    while (store.isConnected()) {
+      metadataSaves.runNextSave(SAVE_INTERVAL, histories, () -> saveMetadata(store));
+    }
+  }
+
+  private void saveMetadata(MetadataStore store) {
     // A counter stays until its shard has been checked against it.
     var merged = new HashMap<>(metadataCounters);
     collectCounters()

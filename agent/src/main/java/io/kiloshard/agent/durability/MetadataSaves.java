@@ -1,0 +1,81 @@
+package io.kiloshard.agent.durability;
+
+import io.kiloshard.agent.runtime.AgentContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Schedules the saves of an agent's commit counters in ZooKeeper. The first commit after an idle
+ * period waits for one, so that ZooKeeper detects every host snapshot that precedes an acknowledged
+ * commit by more than {@link #MAX_MARK_AGE}. See journal/bug-old-disk-serves.md. Thread-safe.
+ */
+final class MetadataSaves {
+  /** Twice the interval of the saves, so that a busy shard never waits. */
+  private static final Duration MAX_MARK_AGE = Duration.ofSeconds(2);
+
+  /** Writes must continue without ZooKeeper. */
+  private static final Duration SAVE_TIMEOUT = Duration.ofMillis(250);
+
+  private final AgentContext agent;
+  private final Semaphore requests = new Semaphore(0);
+  private volatile CountDownLatch nextSave = new CountDownLatch(1);
+  private volatile Map<Integer, Long> savedMarkNanosByShardId = Map.of();
+
+  /** Whether a wait has timed out since the last successful save. */
+  private volatile boolean hasTimedOut;
+
+  MetadataSaves(AgentContext agent) {
+    this.agent = agent;
+  }
+
+  /** Blocks until ZooKeeper has a recent counter of {@code shardId}, unless it is unavailable. */
+  void awaitRecentCounter(int shardId) {
+    Long markNanos = savedMarkNanosByShardId.get(shardId);
+    if ((markNanos != null && System.nanoTime() - markNanos < MAX_MARK_AGE.toNanos())
+        || hasTimedOut
+        || agent.findShard(shardId) == null
+        || !agent.getMetadataStore().isConnected()) {
+      return;
+    }
+    CountDownLatch save = nextSave;
+    requests.release();
+    try {
+      if (!save.await(SAVE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+        hasTimedOut = true;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * Runs {@code saveAction} after {@code interval}, or once a commit waits. It must store the
+   * counters of the active shards among {@code histories}. Only one thread may call this.
+   */
+  void runNextSave(Duration interval, Map<Integer, CommitCounter> histories, Runnable saveAction)
+      throws InterruptedException {
+    if (requests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS)) {
+      requests.drainPermits();
+    }
+    CountDownLatch save = nextSave;
+    nextSave = new CountDownLatch(1);
+    var markNanosByShardId = new HashMap<Integer, Long>();
+    histories.forEach(
+        (shardId, history) -> {
+          if (agent.findShard(shardId) != null) {
+            markNanosByShardId.put(shardId, history.getMarkNanos());
+          }
+        });
+    try {
+      saveAction.run();
+      savedMarkNanosByShardId = markNanosByShardId;
+      hasTimedOut = false;
+    } finally {
+      save.countDown();
+    }
+  }
+}
