@@ -5,12 +5,9 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kiloshard.cli.Main;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ConfigFile;
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
@@ -77,8 +74,8 @@ class RestoreTest {
           "a round has begun after the edit",
           () -> listPoints(originalArchive).size() > editPointCount + 1);
     }
-    // The restores from its copies then cannot reach the directory that the cluster has written.
-    originalArchive = Files.move(originalArchive, classDirectory.resolve("moved"));
+    // Like an archive of commit 593509b0, each copy then has claims of its own.
+    Files.delete(originalArchive.resolve("locations.json"));
   }
 
   @Test
@@ -129,15 +126,7 @@ class RestoreTest {
     String[] arguments = {
       "backup", "restore", "--from=" + archive, "--time=" + firstPointTime, dataOption
     };
-    var command =
-        new ArrayList<>(
-            List.of(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-    command.addAll(List.of(arguments));
-    Process restore = new ProcessBuilder(command).start();
+    Process restore = CommandResult.startProcess(arguments);
     try {
       Path claims = archive.resolve("id-numbers");
       Polling.waitUntil(
@@ -305,10 +294,48 @@ class RestoreTest {
   }
 
   @Test
+  void restoreNeedsConfirmationWithoutTheCurrentArchive() throws Exception {
+    Path first = directory.resolve("first-archive");
+    Path second = directory.resolve("second-archive");
+    try (TestCluster cluster = startCluster()) {
+      cluster.runCommand("backup", "create", "--to=" + first);
+      cluster.runCommand("backup", "create", "--to=" + second);
+    }
+    Path copy = copyArchive(second, "copy");
+    Path renamed = Files.move(second, directory.resolve("renamed"));
+    // Another host can have a copy at the original's path.
+    copyArchive(renamed, "second-archive");
+
+    for (Path archive : List.of(first, copy, second)) {
+      assertThat(tryRestore(archive, "refused").errorOutput())
+          .contains(second.toString(), "[3, 4, 5]", "--reuse-id-numbers");
+    }
+    assertThat(tryRestore(renamed, "restored").exitCode()).isZero();
+    assertThat(tryRestore(copy, "confirmed", "--reuse-id-numbers").exitCode()).isZero();
+  }
+
+  @Test
+  void newArchiveKeepsTheClaimsOfADeletedOne() throws Exception {
+    Path first = directory.resolve("first-archive");
+    Path second = directory.resolve("second-archive");
+    try (TestCluster cluster = startCluster()) {
+      cluster.runCommand("backup", "create", "--to=" + first);
+      assertThat(tryRestore(first, "drill").exitCode()).isZero();
+      int pointCount = listPoints(first).size();
+      Polling.waitUntil("two more points exist", () -> listPoints(first).size() > pointCount + 1);
+      Files.move(first, directory.resolve("deleted"));
+      cluster.runCommand("backup", "create", "--to=" + second);
+    }
+
+    assertThat(tryRestore(second, "other").errorOutput()).contains("leaves too few");
+  }
+
+  /** Commit 593509b0 has recorded neither its archive's location nor its restores. */
+  @Test
   @ExpectedToFail(
       value = "journal/bug-two-restores-issue-same-ids.md",
       withExceptions = AssertionError.class)
-  void restoresFromTwoCopiesHaveDifferentIdNumbers() throws Exception {
+  void restoresFromTwoCopiesOfAnOldArchiveHaveDifferentIdNumbers() throws Exception {
     tryRestore(copyArchive("archive"), "first");
     CommandResult second = tryRestore(copyArchive("copy"), "second");
 
@@ -325,30 +352,9 @@ class RestoreTest {
       assertThat(tryRestore(archive, "drill").exitCode()).isZero();
       int pointCount = listPoints(archive).size();
       Polling.waitUntil("two more points exist", () -> listPoints(archive).size() > pointCount + 1);
-      var nodes = new ArrayList<>(cluster.getConfig().nodes());
-      nodes.add(
-          new NodeConfig(
-              "id-server-3",
-              Role.ID_SERVER,
-              "127.0.0.1",
-              null,
-              0,
-              ports.getPort(0),
-              ports.getPort(1),
-              0,
-              0,
-              null,
-              null,
-              false));
-      ConfigFile.writeConfig(cluster.getConfigFile(), cluster.getConfig().withNodes(nodes));
-      cluster.startNode("id-server-3");
 
-      Polling.waitUntil(
-          "the server is refused or ready",
-          () ->
-              cluster.readLog("id-server-3").contains("id-numbers/3-*")
-                  || cluster.isReady("id-server-3"));
-      assertThat(cluster.isReady("id-server-3")).isFalse();
+      assertThat(IdServers.tryAddServer(cluster, ports)).isFalse();
+      assertThat(cluster.readLog("id-server-3")).contains("id-numbers/3-*");
       DurableFiles.deleteTree(archive.resolve("id-numbers"));
       cluster.waitUntilReady();
     }
@@ -368,9 +374,13 @@ class RestoreTest {
         .getInt(Setting.FIRST_ID_SERVER_NUMBER);
   }
 
-  private CommandResult tryRestore(Path archive, String name) {
-    return CommandResult.executeCommand(
-        "backup", "restore", "--from=" + archive, "--data-dir=" + directory.resolve(name));
+  private CommandResult tryRestore(Path archive, String name, String... options) {
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "backup", "restore", "--from=" + archive, "--data-dir=" + directory.resolve(name)));
+    arguments.addAll(List.of(options));
+    return CommandResult.executeCommand(arguments.toArray(String[]::new));
   }
 
   private Path copyArchive(String name) throws IOException, InterruptedException {

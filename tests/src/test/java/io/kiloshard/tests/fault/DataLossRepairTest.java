@@ -14,8 +14,12 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -168,6 +172,37 @@ class DataLossRepairTest {
         .isEqualTo(newId);
     Sql.assertSqlState(
         SqlState.UNIQUE_VIOLATION, connection, "INSERT INTO users VALUES (" + oldId + ", 'a')");
+  }
+
+  @Test
+  void overlappingCommandsAllComplete() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(2).start();
+        Connection connection = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE orders (id bigint PRIMARY KEY, merchant bigint NOT NULL, rate_id int) WITH (shard_key = 'id')",
+          "CREATE INDEX by_merchant ON orders (merchant, id) WITH (global = true)",
+          formatInsert(1, 20));
+      OldDisks.restoreDiskAfter(
+          cluster,
+          "shard-1",
+          () -> {
+            for (int index = 0; index < 30; index++) {
+              Sql.executeSql(
+                  connection, "ALTER TABLE orders ADD extra_" + index + " int DEFAULT 7");
+            }
+          });
+
+      Callable<CommandResult> command =
+          () -> cluster.tryCommand("node", "accept-data-loss", "shard-1");
+      for (Future<CommandResult> result : executor.invokeAll(Collections.nCopies(4, command))) {
+        assertThat(result.get().exitCode()).as("%s", result.get()).isZero();
+      }
+
+      assertThat(Sql.queryLong(connection, "SELECT sum(extra_29) FROM orders")).isEqualTo(140);
+      assertIndexIsComplete(connection);
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.testing.Polling;
@@ -135,6 +136,30 @@ class HostCrashTest {
   }
 
   @Test
+  void refusesSnapshotOfAWholeHostThatWasIdle() throws Exception {
+    // The agent makes one more mark within 2 s of the last write, and saves it within 1 s.
+    Thread.sleep(3500);
+    Path oldCopy = OldDisks.copyDisk(cluster, "shard-0", ".old");
+    Thread.sleep(2000);
+    String agentName = cluster.getConfig().getNode("shard-0").agent();
+    ProcessHandle agent = ProcessHandle.of(cluster.getPid(agentName)).orElseThrow();
+    LocalCluster.open(cluster.getConfigFile())
+        .markStopped(List.of(cluster.getConfig().getNode(agentName)));
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection, "UPDATE accounts SET balance = balance WHERE account_id = " + ACCOUNT_IDS[0]);
+      agent.destroyForcibly();
+    }
+    cluster.crashNode("proxy-0");
+    DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(agentName));
+    OldDisks.restoreDisk(cluster, "shard-0", oldCopy);
+    startAgentsAndProxy();
+
+    assertThat(acceptLossIfRefused()).isTrue();
+  }
+
+  /** The snapshot precedes the commit by less than 2 s, so ZooKeeper may not have been told. */
+  @Test
   @ExpectedToFail(
       value = "journal/bug-old-disk-serves.md",
       withExceptions = OldDiskServedException.class)
@@ -147,20 +172,26 @@ class HostCrashTest {
     eraseOtherWitnesses();
     OldDisks.restoreDisk(cluster, "shard-0", oldCopy);
     startAgentsAndProxy();
-    String agentName = cluster.getConfig().getNode("shard-0").agent();
-    Polling.waitUntil(
-        "the disk is served or refused", () -> cluster.isReady(agentName) || isStale("shard-0"));
 
-    boolean isRefused = isStale("shard-0");
-    if (isRefused) {
-      cluster.runCommand("node", "accept-data-loss", "shard-0");
-    }
-    cluster.waitUntilReady();
+    boolean isRefused = acceptLossIfRefused();
     try (Connection connection = cluster.openConnection()) {
       if (!isRefused && queryLong(connection, BALANCE + ACCOUNT_IDS[0]) != -1) {
         throw new OldDiskServedException();
       }
     }
+  }
+
+  /** Returns whether the disk of shard-0 was refused, once the cluster serves again. */
+  private static boolean acceptLossIfRefused() throws SQLException {
+    String agentName = cluster.getConfig().getNode("shard-0").agent();
+    Polling.waitUntil(
+        "the disk is served or refused", () -> cluster.isReady(agentName) || isStale("shard-0"));
+    boolean isRefused = isStale("shard-0");
+    if (isRefused) {
+      cluster.runCommand("node", "accept-data-loss", "shard-0");
+    }
+    cluster.waitUntilReady();
+    return isRefused;
   }
 
   private static boolean isStale(String nodeName) throws SQLException {

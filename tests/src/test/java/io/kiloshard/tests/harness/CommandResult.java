@@ -1,8 +1,12 @@
 package io.kiloshard.tests.harness;
 
+import io.kiloshard.cli.Main;
 import io.kiloshard.cli.command.KiloshardCommand;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The outcome of one {@code kiloshard} command. */
 public record CommandResult(int exitCode, String output, String errorOutput) {
@@ -16,5 +20,18 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
             .setErr(new PrintWriter(errorOutput))
             .execute(arguments);
     return new CommandResult(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  /** Starts the command line in its own JVM, which a test can pause or kill. */
+  public static Process startProcess(String... arguments) throws IOException {
+    var command =
+        new ArrayList<>(
+            List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command).start();
   }
 }

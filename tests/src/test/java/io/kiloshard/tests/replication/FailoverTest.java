@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
+import io.kiloshard.cli.node.Signals;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
@@ -205,6 +206,30 @@ class FailoverTest extends FailoverFixture {
         CompletableFuture.supplyAsync(() -> cluster.runCommand("shard", "add-standby", FIRST));
     assertThat(command).succeedsWithin(Duration.ofSeconds(90));
     waitForShard(FIRST, false);
+  }
+
+  @Test
+  void addStandbyReturnsIfItsNodeIsPromotedBetweenTwoPolls() throws Exception {
+    startCluster(0);
+    Process command =
+        CommandResult.startProcess(
+            "shard", "add-standby", FIRST, "--data-dir=" + cluster.getDirectory());
+    try {
+      assertThat(command.errorReader().lines().anyMatch(line -> line.startsWith("Copying")))
+          .isTrue();
+      Signals.sendSignal("STOP", List.of(command.pid()));
+      waitUntil(
+          "the standby is promotable",
+          () -> !getShardStatus().get("promotable_standbys").isEmpty());
+      cluster.crashNode(FIRST);
+      waitForShard(SECOND, true);
+      Signals.sendSignal("CONT", List.of(command.pid()));
+
+      assertThat(command.waitFor(Duration.ofSeconds(30))).isTrue();
+      assertThat(command.exitValue()).isZero();
+    } finally {
+      command.destroyForcibly();
+    }
   }
 
   private CommandResult removeStandbyWithConfig(String nodeName) {

@@ -14,10 +14,17 @@ import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.TestCluster;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -28,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -340,6 +348,42 @@ class NodeIdentityTest {
         executeSql(primary, "UPDATE kiloshard.shard SET format_version = " + version);
       }
       waitUntil("the standby has the version", () -> queryLong(standby, selectVersion) == version);
+    }
+  }
+
+  @Test
+  void electsNoStandbyWhoseAgentCannotOpenTheShard() throws Exception {
+    long expected = incrementCounter();
+    NodeConfig agent = cluster.getConfig().getNode(cluster.getConfig().getNode(SECOND).agent());
+    cluster.crashNode(agent.name());
+    var pingCount = new AtomicInteger();
+    // An agent of commit 593509b0 answers a ping without a format version.
+    ControlMethods.Handler<Empty> pingHandler =
+        _ -> {
+          pingCount.incrementAndGet();
+          return new Empty();
+        };
+    EventLoopGroup group = Transport.createEventLoopGroup("old-agent", 1);
+    try (var _ =
+        RpcServer.start(
+            group,
+            agent.getRpcAddress(),
+            RpcSecurity.from(cluster.getConfig()),
+            new ControlMethods()
+                .registerMethod(Replication.PING_METHOD, Empty.class, pingHandler))) {
+      waitUntil("the controller has answers", () -> pingCount.get() > 4);
+      cluster.crashNode(FIRST);
+      // A failover takes under 2 s.
+      Thread.sleep(4000);
+      cluster.startNode(FIRST);
+
+      assertThat(isInRecovery(SECOND)).isTrue();
+      assertThat(readCounter()).isEqualTo(expected);
+      assertThat(getPrimary()).isEqualTo(FIRST);
+    } finally {
+      Transport.stopEventLoopGroup(group);
+      cluster.startNode(agent.name());
+      cluster.waitUntilReady();
     }
   }
 
