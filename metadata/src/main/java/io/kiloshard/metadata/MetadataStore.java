@@ -21,6 +21,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.imps.CuratorFrameworkState;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
+import org.apache.curator.framework.recipes.locks.InterProcessMutex;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
@@ -40,6 +41,7 @@ public final class MetadataStore implements AutoCloseable {
   private static final String ROOT = "/kiloshard/";
   private static final String ROUTING_PATH = "routing";
   private static final String ELECTION_PREFIX = "elections/";
+  private static final String LOCK_PREFIX = "locks/";
 
   /**
    * Below jute.maxbuffer, at which ZooKeeper drops the connection with all its pending requests.
@@ -250,6 +252,19 @@ public final class MetadataStore implements AutoCloseable {
    */
   public Election joinElection(String electionName, String candidateId, Election.LeaderTask task) {
     return new Election(client, ROOT + ELECTION_PREFIX + electionName, candidateId, task);
+  }
+
+  /**
+   * Blocks until this store holds the lock {@code lockName}, which it keeps until it is closed. The
+   * lock also ends with an expired session, so it must not be needed for safety.
+   */
+  public void acquireLock(String lockName) {
+    var lock = new InterProcessMutex(client, ROOT + LOCK_PREFIX + lockName);
+    try {
+      lock.acquire();
+    } catch (Exception e) {
+      throw new MetadataException("cannot acquire the lock " + lockName + ": " + e.getMessage());
+    }
   }
 
   public boolean hasCandidate(String electionName) {

@@ -148,8 +148,18 @@ public final class MembershipService {
         id -> ShardJoiner.copySchema(access, catalog, id));
   }
 
-  /** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
+  /**
+   * Concurrent repairs would replay the same schema changes, and drop each other's index builds.
+   */
   private AcceptDataLoss.RepairReply repairDataLoss(AcceptDataLoss request) {
+    try (MetadataStore metadata = MetadataStore.connect(session.config())) {
+      metadata.acquireLock("data-loss-repair");
+      return runRepairSteps(request);
+    }
+  }
+
+  /** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
+  private AcceptDataLoss.RepairReply runRepairSteps(AcceptDataLoss request) {
     session.runAction(
         (gateway, settings) ->
             engine.runCatalogTransaction(
