@@ -94,7 +94,7 @@ public final class RpcConnection {
                           socket.alloc(),
                           address.getHostString(),
                           address.getPort(),
-                          TlsHandshakes.SHARED.createExecutor(socket)));
+                          TlsHandshakes.SHARED.createClientExecutor(socket)));
             }
             socket
                 .pipeline()

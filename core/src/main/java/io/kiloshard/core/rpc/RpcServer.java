@@ -91,7 +91,8 @@ public final class RpcServer implements AutoCloseable {
             socket
                 .pipeline()
                 .addLast(
-                    tls.newHandler(socket.alloc(), TlsHandshakes.SHARED.createExecutor(socket)));
+                    tls.newHandler(
+                        socket.alloc(), TlsHandshakes.SHARED.createServerExecutor(socket)));
           }
           socket
               .pipeline()

@@ -84,7 +84,8 @@ final class Login {
     if (tls != null) {
       channel
           .pipeline()
-          .addFirst(tls.newHandler(channel.alloc(), TlsHandshakes.SHARED.createExecutor(channel)));
+          .addFirst(
+              tls.newHandler(channel.alloc(), TlsHandshakes.SHARED.createServerExecutor(channel)));
     }
   }
 
