@@ -20,11 +20,16 @@ one candidate, and that primary's restarted agent waits for the other shards. Re
 **Third cause.** A later model tester (`old_disk_skips_witness_after_shard_remove`) removed the first shard. An agent that starts without ZooKeeper numbers the shards by
 the configuration file, refused its disk under a neighbour's ID, and reported that neighbour as an empty witness. Only the stored routing table now allows that report.
 
+**An idle host.** A second model checked the argument below, and found a part that it does not cover. ZooKeeper was told once a second, so a snapshot of any age passed if the shard had been idle since,
+and all processes crashed within a second of its next commit. `MetadataSaves` now holds a reply until ZooKeeper has a mark from the last 2 s. A busy shard never waits. The first commit after 2 s without one
+waits for a write in ZooKeeper, for at most 250 ms, and not at all while ZooKeeper is down. What remains is a snapshot from the last 2 s before the commit, or an outage of ZooKeeper.
+Waiting for it in every commit would put each agent's commit rate on one log, and stop all writes without a quorum.
+
 **Impossible.** Let a commit write only to its own host before the acknowledgement, let all processes crash, and let that host return from a snapshot taken
 before the commit. Every disk in the cluster then equals that of a run in which the commit was never sent, and in that run the shard must serve. No check can tell the two apart.
 The only remedy is that each commit waits for a write on another host, and stops while that host is down. That is a synchronous standby, which exists. A counter-only
 variant on a neighbour's agent has the same round trip and flush, ties each shard's availability to a second host, and could only refuse the disk. It was not built.
 A flag in ZooKeeper that a clean stop clears needs no write for each commit, but a plain power loss leaves it set too, so every crash would need `accept-data-loss`. No variant brings the commit back: the snapshot has replaced its only copy.
 
-**Tests.** `HostCrashTest`, the two tests of `ShardRestartTest` that call `crashAgent`, `NodeIdentityTest.refusesOldDiskOfADegradedShardAfterACrashOfAllProcesses` and
+**Tests.** `HostCrashTest` (`refusesSnapshotOfAWholeHostThatWasIdle` for the idle host), the two tests of `ShardRestartTest` that call `crashAgent`, `NodeIdentityTest.refusesOldDiskOfADegradedShardAfterACrashOfAllProcesses` and
 `WitnessAfterRemovalTest`. `HostCrashTest.refusesSnapshotOfAWholeHost` shows the impossible case.

@@ -22,4 +22,4 @@ A model reviewer's lead, reproduced. The new table lacked the standby, so its sh
 
 The first table now has every configured standby of its shards, and `add-standby` also ends when the node is the primary. A new cluster therefore waits for a standby with `added: true` too.
 
-**Test.** `LostRoutingTableTest.electsAnAddedStandbyThatZooKeeperHasLost`.
+**Tests.** `LostRoutingTableTest.electsAnAddedStandbyThatZooKeeperHasLost` and `FailoverTest.addStandbyReturnsIfItsNodeIsPromotedBetweenTwoPolls`.

@@ -11,4 +11,4 @@ restarts the node without one. An upgrade that was interrupted after one agent t
 
 **Cost.** A migrated shard has no failover until its standby's agent is upgraded. Postponing the migration is no option, because the new agent needs the new functions. A controller of 593509b0 lacks the check.
 
-**Test.** `NodeIdentityTest.refusesSwitchoverToAnAgentThatCannotOpenTheShard`. The election and `restart` were checked only with the old build itself.
+**Test.** `NodeIdentityTest.refusesSwitchoverToAnAgentThatCannotOpenTheShard` and `electsNoStandbyWhoseAgentCannotOpenTheShard`, in which a server answers pings like the old agent. `restart` was checked only with the old build itself.
