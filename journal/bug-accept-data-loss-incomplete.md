@@ -24,3 +24,12 @@ A model reviewer's lead, reproduced. It locks the catalog row, and nothing resol
 that lock the catalog, and replays the change if another shard has committed it. Rows that the same transaction wrote on that shard are part of the accepted loss.
 
 **Test.** `DataLossRepairTest.acceptsOldDiskWithAPreparedSchemaChange`.
+
+## Overlapping runs
+
+A model reviewer's lead, reproduced. A proxy continues the repair of an interrupted command, and schema changes are replayed without the catalog lock. Two runs therefore replayed the same entry. The log's primary key
+rolled the second back, so nothing was applied twice, but the command failed and told the operator to correct healthy rows. By reading, two runs could also drop each other's index builds.
+
+A repair now holds a lock in ZooKeeper, and the next one waits. If that session expires, the runs can overlap as before, without damage.
+
+**Test.** `DataLossRepairTest.overlappingCommandsAllComplete`.
