@@ -68,7 +68,13 @@ public final class EscrowPart {
       new TreeMap<>(EscrowRow.LOCK_ORDER);
   private final List<Savepoint> savepoints = new ArrayList<>(0);
 
-  private final Map<Integer, PendingStatement> writersByPortalId = new HashMap<>(0);
+  /**
+   * The open portals that lock rows, or whose functions can read the transaction's later writes.
+   */
+  private final Map<Integer, PendingStatement> statementsByPortalId = new HashMap<>(0);
+
+  /** Those of the last statement, which are also those of a fetch. */
+  private @Nullable SessionSettings lastSettings;
 
   /** Each ends a suspension of reservations, which lasts for one attempt at a statement. */
   private final List<Runnable> suspensions = new ArrayList<>(0);
@@ -134,6 +140,7 @@ public final class EscrowPart {
       return ordinary.get().thenApply(reply -> followSavepoint(statement, reply));
     }
     changesCatalog |= statement.getAccess().changesCatalog();
+    lastSettings = statement.request.settings();
     if (statement.describeOnly || (!hasReservations() && escrow.getTables().isEmpty())) {
       return ordinary.get();
     }
@@ -149,8 +156,9 @@ public final class EscrowPart {
             reply -> {
               if (reply instanceof ShardReply.Completed batch
                   && batch.portalId() != 0
-                  && escrow.changesRows(statement)) {
-                writersByPortalId.put(batch.portalId(), statement);
+                  && (escrow.changesRows(statement)
+                      || statement.profile.statement.effects().readTables() == null)) {
+                statementsByPortalId.put(batch.portalId(), statement);
               }
               return reply;
             });
@@ -159,11 +167,16 @@ public final class EscrowPart {
   /** A locking query locks its rows as they are fetched, so each fetch waits like the statement. */
   public CompletableFuture<ShardReply> runFetch(
       PendingRequest request, int portalId, Supplier<CompletableFuture<ShardReply>> fetch) {
-    PendingStatement statement = writersByPortalId.get(portalId);
+    PendingStatement statement = statementsByPortalId.get(portalId);
     if (statement == null) {
       return fetch.get();
     }
-    return awaitWriterTurn(request, statement)
+    CompletableFuture<Void> drained =
+        escrow.changesRows(statement)
+            ? awaitWriterTurn(request, statement)
+            : CompletableFuture.allOf();
+    return drained
+        .thenCompose(_ -> applyBeforeFetch(request, statement))
         .handle(
             (_, failure) ->
                 failure == null
@@ -181,8 +194,16 @@ public final class EscrowPart {
             });
   }
 
+  private CompletableFuture<Void> applyBeforeFetch(PendingRequest request, PendingStatement query) {
+    return hasReservations()
+        ? applyReservations(request, row -> row.isReachedBy(query, query.getFootprint()))
+            .thenCompose(
+                _ -> backend.runCommands(request, Objects.requireNonNull(lastSettings), List.of()))
+        : CompletableFuture.allOf();
+  }
+
   public void forgetPortal(int portalId) {
-    writersByPortalId.remove(portalId);
+    statementsByPortalId.remove(portalId);
   }
 
   /**

@@ -4,6 +4,7 @@ import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.RowKey;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -63,8 +64,16 @@ final class EscrowRow {
     return other != null
             && other.table().equals(key.table())
             && other.indexName().equals(key.indexName())
+            && !mayCascade(statement)
         ? other.equals(key)
         : accessed.overlaps(footprint);
+  }
+
+  /** The scope of a write is unknown if it can run a foreign key action or a trigger. */
+  private boolean mayCascade(PendingStatement statement) {
+    ShardStatement write = statement.profile.statement;
+    return write.effects().writtenTables() == null
+        || (table.mayCascadeToItself && write.writeScope() == null);
   }
 
   void discardValues() {

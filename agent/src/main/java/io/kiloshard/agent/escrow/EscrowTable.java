@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.agent.admission.RowKey;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.core.catalog.EscrowColumn;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -28,11 +29,18 @@ final class EscrowTable {
 
   final List<EscrowColumn> columns;
 
+  /** Whether a foreign key action of a write to one row may reach another row of the table. */
+  final boolean mayCascadeToItself;
+
   private final List<String> columnNames;
   private final ShardStatement update;
 
   EscrowTable(Table table) {
     columns = table.escrowColumns();
+    mayCascadeToItself =
+        table.hasCascades()
+            && (table.foreignKeys() == null
+                || table.foreignKeys().stream().anyMatch(ForeignKey::hasAction));
     columnNames = columns.stream().map(EscrowColumn::name).toList();
     var assignments = new StringJoiner(", ");
     var conditions = new StringJoiner(" AND ");
@@ -128,7 +136,9 @@ final class EscrowTable {
   }
 
   boolean hasSameDefinition(EscrowTable other) {
-    return columns.equals(other.columns) && update.equals(other.update);
+    return columns.equals(other.columns)
+        && update.equals(other.update)
+        && mayCascadeToItself == other.mayCascadeToItself;
   }
 
   private static OptionalLong decodeOffset(ShardCall call, RowTarget.Term term) {

@@ -51,7 +51,10 @@ public record Effects(
     SCANS_UNLOCKED_ROWS,
     /** Has ON CONFLICT DO UPDATE. */
     UPDATES_ON_CONFLICT,
-    /** Is DDL or LOCK TABLE, and may need a lock on a table with an escrow column. */
+    /**
+     * May lock a table with an escrow column, or its rows, although its written tables do not say
+     * so.
+     */
     LOCKS_ESCROW_TABLES,
     /** Has NOWAIT or SKIP LOCKED, so its result can depend on any lock of another transaction. */
     OBSERVES_LOCKS,

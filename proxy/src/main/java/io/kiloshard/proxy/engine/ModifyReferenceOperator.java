@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RepeatedCalls;
 import io.kiloshard.core.shard.Result;
@@ -229,8 +230,12 @@ final class ModifyReferenceOperator implements Operator {
   }
 
   private ShardStatement createApplyStatement(int rowCount) {
-    return ShardStatement.ofTableWrite(
-        table, plan.formatApplySql(rowCount), new int[rowCount * plan.getColumnCount()]);
+    var statement =
+        ShardStatement.ofTableWrite(
+            table, plan.formatApplySql(rowCount), new int[rowCount * plan.getColumnCount()]);
+    return homeStatement.effects().hasFlag(Effects.Flag.LOCKS_ESCROW_TABLES)
+        ? statement.withEffects(statement.effects().withFlags(Effects.Flag.LOCKS_ESCROW_TABLES))
+        : statement;
   }
 
   private void checkRowCounts(ShardCall call, List<Result> replies) {

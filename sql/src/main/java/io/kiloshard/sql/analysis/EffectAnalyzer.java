@@ -113,6 +113,9 @@ public final class EffectAnalyzer {
     if (dependsOnAnyTable(tokens, names)) {
       flags.add(Effects.Flag.DEPENDS_ON_ANY_TABLE);
     }
+    if (!isReadOnly && needsEscrowFlag()) {
+      flags.add(Effects.Flag.LOCKS_ESCROW_TABLES);
+    }
     if (analysis.routineCalls().readsTables()) {
       flags.add(Effects.Flag.SCANS_ROWS);
       return new Effects(
@@ -171,10 +174,31 @@ public final class EffectAnalyzer {
     return keys.size() == 1 && !crossesShardKeys() ? keys.iterator().next() : null;
   }
 
-  private @Nullable List<TableName> findWrittenTables() {
+  /**
+   * Tests for a write or lock of escrow rows, if some shard's statement cannot list their table.
+   */
+  private boolean needsEscrowFlag() {
+    List<Source> written =
+        listWrittenSources().stream().filter(source -> !source.isPlainInsertTarget()).toList();
+    return listTables(written, reach.changedTables).stream()
+            .flatMap(name -> analysis.catalog().findTable(name).stream())
+            .anyMatch(table -> !table.escrowColumns().isEmpty())
+        && (findWrittenTables() == null
+            || analysis.routineCalls().writesTables()
+            || analysis.writes().stream()
+                .map(Block::findWrittenTable)
+                .anyMatch(table -> table != null && table.kind() == Table.Kind.REFERENCE));
+  }
+
+  private List<Source> listWrittenSources() {
     var written = new ArrayList<Source>();
     analysis.writes().forEach(write -> written.add(write.getSources().getFirst()));
     analysis.lockingBlocks().forEach(block -> written.addAll(block.getSubtreeSources()));
+    return written;
+  }
+
+  private @Nullable List<TableName> findWrittenTables() {
+    List<Source> written = listWrittenSources();
     // A row of a partition also has the name of its partitioned table.
     boolean hasOtherNames =
         written.stream()

@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +109,9 @@ public final class RowTargets {
         && waitsForExclusiveLock(analysis, query, select)) {
       condition = select.where();
     } else {
-      return statement instanceof Insert insert ? findUpsertTarget(table, insert) : null;
+      return statement instanceof Insert insert
+          ? findUpsertTarget(analysis.sql(), table, insert)
+          : null;
     }
     RowTarget keyed =
         condition == null ? null : findKeyTarget(table, findEqualities(table, condition));
@@ -160,13 +163,14 @@ public final class RowTargets {
     expression.getChildren().forEach(child -> addParameters(child, values));
   }
 
-  private static @Nullable RowTarget findUpsertTarget(Table table, Insert insert) {
+  private static @Nullable RowTarget findUpsertTarget(String sql, Table table, Insert insert) {
     if (insert.getAssignments().isEmpty()
         || insert.source() == null
         || !(insert.source().body() instanceof QueryBody.Values values)
         || values.rows().size() != 1
         // With two unique keys, the row that conflicts need not be the one that the first names.
-        || table.indexes().stream().filter(Index::unique).count() != 1) {
+        || table.indexes().stream().filter(Index::unique).count() != 1
+        || !conflictsOnListedIndex(sql, table, requireNonNull(insert.onConflict()))) {
       return null;
     }
     List<String> names =
@@ -179,6 +183,18 @@ public final class RowTargets {
       addKeyValue(table, names.get(index), cells.get(index), valuesByColumn);
     }
     return findKeyTarget(table, valuesByColumn);
+  }
+
+  /** {@link Table#indexes} lacks those with a predicate or a leading expression. */
+  private static boolean conflictsOnListedIndex(String sql, Table table, Insert.OnConflict clause) {
+    Set<String> columnNames = Set.copyOf(clause.listTargetColumns(sql));
+    String constraintName = clause.findConstraintName(sql);
+    return table.indexes().stream()
+        .filter(Index::unique)
+        .anyMatch(
+            index ->
+                index.name().equals(constraintName)
+                    || Set.copyOf(index.getColumnNames()).equals(columnNames));
   }
 
   /** Returns the literal or parameter under casts that preserve a value of the column's type. */

@@ -11,7 +11,6 @@ import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.syntax.Assignment;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
-import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +41,7 @@ public record ConflictKey(List<Integer> columnIndexes, boolean updatesEveryRow) 
     var insert = (Insert) analysis.root().getStatement();
     Table table = requireNonNull(analysis.findTarget());
     Insert.OnConflict onConflict = requireNonNull(insert.onConflict());
-    List<String> keyNames = listTargetColumns(onConflict.span().getText(analysis.sql()));
+    List<String> keyNames = onConflict.listTargetColumns(analysis.sql());
     List<String> mutableNames =
         keyNames.stream().filter(name -> KeyKind.findForColumn(table, name) == null).toList();
     if (keyNames.isEmpty()
@@ -72,18 +71,6 @@ public record ConflictKey(List<Integer> columnIndexes, boolean updatesEveryRow) 
     }
     return new ConflictKey(
         columnIndexes, onConflict.where() == null && !table.hasTrait(Table.Trait.TRIGGERS));
-  }
-
-  /** Returns an empty list unless the target of {@code clause} is only a list of columns. */
-  private static List<String> listTargetColumns(String clause) {
-    var cursor = new TokenCursor(clause);
-    var names = new ArrayList<String>();
-    if (cursor.acceptTokens("on", "conflict", "(")) {
-      do {
-        names.add(cursor.next().value());
-      } while (cursor.acceptTokens(","));
-    }
-    return cursor.isAt(")", "do") ? names : List.of();
   }
 
   private static boolean changesKey(Assignment assignment, List<String> keyNames) {

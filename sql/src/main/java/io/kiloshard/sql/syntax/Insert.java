@@ -1,5 +1,6 @@
 package io.kiloshard.sql.syntax;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,5 +25,25 @@ public record Insert(
     List<SelectItem> returning)
     implements Statement {
   /** The whole ON CONFLICT clause. DO NOTHING has no assignments. */
-  public record OnConflict(Span span, List<Assignment> assignments, @Nullable Expression where) {}
+  public record OnConflict(Span span, List<Assignment> assignments, @Nullable Expression where) {
+    /** Returns an empty list unless the conflict target is only a list of columns. */
+    public List<String> listTargetColumns(String sql) {
+      var cursor = new TokenCursor(span.getText(sql));
+      var names = new ArrayList<String>();
+      if (cursor.acceptTokens("on", "conflict", "(")) {
+        do {
+          names.add(cursor.next().value());
+        } while (cursor.acceptTokens(","));
+      }
+      return cursor.isAt(")", "do") ? names : List.of();
+    }
+
+    /** Returns the name after ON CONSTRAINT, or null. */
+    public @Nullable String findConstraintName(String sql) {
+      var cursor = new TokenCursor(span.getText(sql));
+      return cursor.acceptTokens("on", "conflict", "on", "constraint")
+          ? cursor.expectIdentifier()
+          : null;
+    }
+  }
 }

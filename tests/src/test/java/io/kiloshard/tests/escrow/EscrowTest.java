@@ -30,6 +30,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class EscrowTest {
   private static final String TAKE = "UPDATE escrow_stock SET n = n - ? WHERE id = ? AND n >= ?";
+  private static final String DECREMENT_PART =
+      "UPDATE escrow_parts SET n = n - 5 WHERE k = %d AND id = 2";
+  private static final String UPSERT_BY_PARTIAL_INDEX =
+      "INSERT INTO escrow_parts (k, id, n, code) VALUES (%d, 9, 100, 2) ON CONFLICT (k, code) WHERE code > 0 DO UPDATE SET n = excluded.n";
   private static final String READ = "SELECT n FROM escrow_stock WHERE id = 1";
 
   private final TestCluster cluster = TestCluster.getShared();
@@ -38,6 +42,7 @@ class EscrowTest {
   private Connection autocommit;
   private Connection first;
   private Connection second;
+  private boolean hasParts;
 
   @BeforeAll
   static void createTables() throws SQLException {
@@ -71,6 +76,13 @@ class EscrowTest {
 
   @AfterEach
   void closeConnections() throws SQLException {
+    if (hasParts) {
+      first.rollback();
+      executeSql(
+          openConnection(),
+          "DROP FUNCTION IF EXISTS escrow_get_count",
+          "DROP TABLE escrow_parts, escrow_groups, escrow_logs");
+    }
     for (Connection connection : connections) {
       connection.close();
     }
@@ -367,6 +379,71 @@ class EscrowTest {
   void globalIndexIsRefused() {
     assertSqlState(
         "0A000", autocommit, "CREATE INDEX ON escrow_stock (note, n) WITH (global = true)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        UPSERT_BY_PARTIAL_INDEX,
+        "DELETE FROM escrow_parts WHERE k = %1$d AND id = 1; INSERT INTO escrow_parts (k, id, n) VALUES (%1$d, 2, 100)"
+      })
+  void reservationPrecedesItsTransactionsIndirectWrite(String write) throws SQLException {
+    createParts();
+
+    executeSql(first, DECREMENT_PART.formatted(1), write.formatted(1), "COMMIT");
+
+    assertThat(queryLong(autocommit, "SELECT n FROM escrow_parts WHERE k = 1 AND id = 2"))
+        .isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        UPSERT_BY_PARTIAL_INDEX,
+        "DELETE FROM escrow_parts WHERE k = %d AND id = 1",
+        "DELETE FROM escrow_groups",
+        "SELECT FROM escrow_parts JOIN escrow_logs USING (k) WHERE k = %d FOR UPDATE"
+      })
+  void indirectWriteWaitsForAReservation(String write) throws SQLException {
+    createParts();
+    executeSql(autocommit, "SET lock_timeout = 100");
+    for (int key = 1; key <= 4; key++) {
+      executeSql(first, DECREMENT_PART.formatted(key));
+
+      assertSqlState("55P03", autocommit, write.formatted(key));
+      first.commit();
+    }
+  }
+
+  @Test
+  void volatileFunctionOfAnOpenCursorSeesALaterReservation() throws SQLException {
+    createParts();
+    executeSql(
+        autocommit,
+        "CREATE FUNCTION escrow_get_count(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM escrow_parts WHERE k = $1 AND id = 2); END'");
+
+    executeSql(
+        first, "DECLARE counts CURSOR FOR SELECT escrow_get_count(1)", DECREMENT_PART.formatted(1));
+
+    assertThat(queryLong(first, "FETCH counts")).isEqualTo(5);
+  }
+
+  /** Part 2 of each key belongs to part 1, and both to the one group. */
+  private void createParts() throws SQLException {
+    hasParts = true;
+    executeSql(
+        autocommit,
+        "CREATE TABLE escrow_groups (id int PRIMARY KEY) WITH (reference = true)",
+        """
+        CREATE TABLE escrow_parts (k int, id int, n int, parent_id int, group_id int REFERENCES escrow_groups ON DELETE CASCADE, code int,
+          PRIMARY KEY (k, id), FOREIGN KEY (k, parent_id) REFERENCES escrow_parts ON DELETE CASCADE) WITH (shard_key = 'k')""",
+        "CREATE UNIQUE INDEX ON escrow_parts (k, code) WHERE code > 0",
+        "ALTER TABLE escrow_parts ALTER n SET (escrow)",
+        "CREATE TABLE escrow_logs (k int) PARTITION BY LIST (k) WITH (shard_key = 'k')",
+        "CREATE TABLE escrow_other_logs PARTITION OF escrow_logs DEFAULT",
+        "INSERT INTO escrow_groups VALUES (1)",
+        "INSERT INTO escrow_logs SELECT generate_series(1, 4)",
+        "INSERT INTO escrow_parts SELECT k, id, 10, nullif(id - 1, 0), 1, id FROM generate_series(1, 4) k, generate_series(1, 2) id");
   }
 
   private static Void buyCarts(Connection connection, Random random) throws SQLException {

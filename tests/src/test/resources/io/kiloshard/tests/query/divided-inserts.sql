@@ -110,3 +110,14 @@ CREATE TRIGGER delete_expired BEFORE UPDATE ON leases FOR EACH ROW EXECUTE FUNCT
 INSERT INTO leases VALUES (1, 1, 1), (1, 2, 0)
 REFUSED INSERT INTO leases VALUES (1, 2, 0), (8, 1, 0) ON CONFLICT (b) DO UPDATE SET n = 7
 SELECT * FROM leases ORDER BY 2
+-- A trigger that skips its row runs once.
+CREATE TABLE letters (a int, b int UNIQUE) WITH (shard_key = 'a')
+CREATE FUNCTION redirect_letter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO signups VALUES (NEW.a); IF NEW.a <= 102 THEN RETURN NULL; END IF; RETURN NEW; END $$
+CREATE TRIGGER redirect_letter BEFORE INSERT ON letters FOR EACH ROW EXECUTE FUNCTION redirect_letter()
+INSERT INTO letters VALUES (101, 1) RETURNING b
+BEGIN
+INSERT INTO letters VALUES (102, 1)
+INSERT INTO letters VALUES (103, 1)
+COMMIT
+INSERT INTO letters VALUES (104, 1)
+SELECT * FROM signups WHERE user_id > 100 ORDER BY 1

@@ -19,6 +19,7 @@ import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.ClaimFirstNode;
 import io.kiloshard.sql.plan.KeySql;
+import io.kiloshard.sql.syntax.Insert;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -86,7 +87,7 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
                     ? transactionalInsert.get()
                     : session.restartTransaction().thenCompose(_ -> transactionalInsert.get());
               }
-              if (session != null) {
+              if (session != null && result.get().getAffectedRowCount() > 0) {
                 recordEarlyClaims(session, claims);
               }
               return completedFuture(result.get());
@@ -136,6 +137,7 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
     int visibleCount = general.getVisibleCount();
     return result.getAffectedRowCount() == 0
         ? deleteClaims(gateway, claims)
+            .thenApply(nothing -> hasConflictClause() ? nothing : Optional.of(result))
         : completedFuture(
             Optional.of(
                 new Result(
@@ -144,6 +146,11 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
                         : RowBatchBuilder.keepColumns(result.rows(), visibleCount),
                     result.commandTag(),
                     null)));
+  }
+
+  /** Without one, only a trigger can skip the row, and a repetition would run it again. */
+  private boolean hasConflictClause() {
+    return ((Insert) node.general().statement()).onConflict() != null;
   }
 
   /**

@@ -1,0 +1,18 @@
+# Some statements neither applied an escrow reservation nor waited for it
+
+**Found by** a model tester (`escrow_reservation_missed_by_write`).
+
+**Symptom.** A transaction reserved 5, then set the row to 100 by one of the first two statements below, and committed 95. From another session such statements did not wait, and the holder got `40001`.
+
+| Statement | Cause | Fix |
+|---|---|---|
+| An upsert through a partial or expression index | Its row target was the proposed primary key, since the catalog lists no such index | The conflict target must be the listed index |
+| A DELETE that cascades to another row of its table | A statement with a primary key counted as reaching only that row | With a foreign key action that can return to the table, its footprint counts |
+| A reference write that cascades to the row, and a write or lock beside a partitioned table | Their written tables were unknown, and such writes do not wait | The planner flags those that are known to reach an escrow table |
+| A FETCH that calls a VOLATILE function, or locks the row | Only statements applied reservations | A fetch does too |
+
+**Cost.** Those statements wait for all reservations in their buckets.
+
+**Damage.** The column is off by the transaction's own increment. Nothing marks such rows.
+
+**Tests.** `EscrowTest.reservationPrecedesItsTransactionsIndirectWrite`, `indirectWriteWaitsForAReservation` and `volatileFunctionOfAnOpenCursorSeesALaterReservation`.
