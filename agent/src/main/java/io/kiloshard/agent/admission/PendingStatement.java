@@ -235,6 +235,9 @@ public final class PendingStatement extends PendingRequest {
       commitStartNanos = nowNanos - ageNanos;
     } else {
       hasCutSnapshot = cut.isHolding();
+      if (isolation.hasCommitAfterCut(cut, getFootprint())) {
+        commitStartNanos = System.nanoTime();
+      }
       if (scope.isLastStep()) {
         cut.endHold();
       }
@@ -260,7 +263,7 @@ public final class PendingStatement extends PendingRequest {
   }
 
   private long measureCommitAgeNanos() {
-    if (cut != null) {
+    if (cut != null && commitStartNanos == null) {
       return ShardReply.NO_COMMIT;
     }
     return commitStartNanos != null

@@ -32,6 +32,10 @@ public final class Cut {
   CompletableFuture<Void> earlierLocalCommits = CompletableFuture.allOf();
   @Nullable SnapshotLease lease;
   @Nullable String snapshotName;
+
+  /** The {@link CommitHistory#getTime} at which the hold began. */
+  long holdStartTime;
+
   boolean isTaken;
   boolean isReleased;
 

@@ -116,6 +116,12 @@ public final class ShardIsolation {
     return history.measureCommitAgeNanos(read);
   }
 
+  /** Tests whether {@code read} can see a commit that {@code cut} has stopped holding. */
+  public boolean hasCommitAfterCut(Cut cut, Footprint read) {
+    return !cut.holdsNewCommits()
+        && history.measureCommitAgeNanos(read) <= history.getTime() - cut.holdStartTime;
+  }
+
   /** Returns {@link Completed#quietNanos} for a read on a cut that was kept by holding commits. */
   public long getNanosSinceUnknownCommits() {
     return history.getNanosSinceUnknownCommits();
@@ -419,6 +425,7 @@ public final class ShardIsolation {
     if (request.holdsAllCommits() && !request.exportsSnapshot()) {
       cut.earlierLocalCommits = history.awaitLocalCommits(request.tables());
     }
+    cut.holdStartTime = history.getTime();
     cuts.startHold(cut, clock + 1);
     host.scheduleTask(
         () -> {

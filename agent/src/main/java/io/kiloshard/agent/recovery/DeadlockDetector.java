@@ -4,6 +4,7 @@ import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.runtime.TransactionControl.AdvisoryWait;
 import io.kiloshard.agent.runtime.TransactionControl.BackendUse;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -59,6 +60,10 @@ final class DeadlockDetector {
         SELECT pid, %s AS key FROM pg_locks WHERE locktype = 'advisory' AND NOT granted) AS advisory USING (pid)"""
           .formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
 
+  private static final String QUERY_ADVISORY_HOLDERS =
+      "SELECT pid, %s FROM pg_locks WHERE locktype = 'advisory' AND granted"
+          .formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
+
   record WaitList(List<Wait> waits) {}
 
   private final AgentContext agent;
@@ -107,6 +112,9 @@ final class DeadlockDetector {
                     queryLockWaits(connection, shard.getShardId(), slowPids, usesByPid, uses)));
       }
       waits.addAll(listQueuedWaits(uses, waits));
+      if (!uses.isEmpty()) {
+        waits.addAll(listAdvisoryWaits(shard, uses, usesByPid));
+      }
     } finally {
       waitsByShard.put(shard.getShardId(), waits);
     }
@@ -191,6 +199,51 @@ final class DeadlockDetector {
       }
     }
     return queuedWaits;
+  }
+
+  /** A shared request behind an exclusive one waits for the shared holders too. */
+  private static List<Wait> listAdvisoryWaits(
+      ShardRuntime shard, List<BackendUse> uses, Map<Integer, BackendUse> usesByPid)
+      throws SQLException {
+    List<AdvisoryWait> requests = shard.getService(TransactionControl.class).listAdvisoryWaits();
+    if (requests.isEmpty()) {
+      return List.of();
+    }
+    Map<String, List<BackendUse>> holdersByKey =
+        shard.withConnection(connection -> queryAdvisoryHolders(connection, usesByPid));
+    for (BackendUse use : uses) {
+      if (use.advisoryKey() != null) {
+        holdersByKey.computeIfAbsent(use.advisoryKey(), _ -> new ArrayList<>()).add(use);
+      }
+    }
+    return requests.stream()
+        .map(
+            request ->
+                new Wait(
+                    shard.getShardId(),
+                    request.transactionId(),
+                    request.sessionId(),
+                    /* canAbort= */ true,
+                    /* forBackend= */ false,
+                    convertToBlockers(holdersByKey.getOrDefault(request.key(), List.of())),
+                    /* isInAgent= */ true,
+                    /* locksTable= */ false))
+        .toList();
+  }
+
+  private static Map<String, List<BackendUse>> queryAdvisoryHolders(
+      Connection connection, Map<Integer, BackendUse> usesByPid) throws SQLException {
+    Map<String, List<BackendUse>> holdersByKey = new HashMap<>();
+    try (var query = connection.prepareStatement(QUERY_ADVISORY_HOLDERS);
+        var rows = query.executeQuery()) {
+      while (rows.next()) {
+        BackendUse holder = usesByPid.get(rows.getInt(1));
+        if (holder != null) {
+          holdersByKey.computeIfAbsent(rows.getString(2), _ -> new ArrayList<>()).add(holder);
+        }
+      }
+    }
+    return holdersByKey;
   }
 
   private List<Wait> gatherWaits() {

@@ -44,6 +44,11 @@ public interface TransactionControl {
    */
   record PreparedTransaction(PreparedName name, Duration age, boolean mayPrepareSlowly) {}
 
+  /** A request for a session-level advisory lock that waits without a backend. */
+  record AdvisoryWait(TransactionId transactionId, long sessionId, String key) {}
+
+  List<AdvisoryWait> listAdvisoryWaits();
+
   /** Returns no backend unless some transaction is old enough to be part of a deadlock. */
   List<BackendUse> listBackends();
 

@@ -200,6 +200,11 @@ public final class TransactionTable implements TransactionControl {
   }
 
   @Override
+  public List<AdvisoryWait> listAdvisoryWaits() {
+    return shard.runtime().callOnLoop(sharedLocks::listWaits);
+  }
+
+  @Override
   public List<OldTransactions.Entry> listWithoutBackend() {
     return describeTransactions(transaction -> transaction.describeState(System.nanoTime()));
   }

@@ -88,6 +88,11 @@ public final class AdvisoryLockCalls {
         key);
   }
 
+  /** Whether {@code acquisition} waits for a holder, instead of returning false. */
+  public static boolean waitsForLock(ShardCall acquisition) {
+    return !acquisition.statement().sql().contains("pg_try_");
+  }
+
   public static boolean isCheck(ShardStatement statement) {
     return isInternal(statement) && statement.sql().equals(CHECK.statement().sql());
   }

@@ -67,7 +67,7 @@ final class CommitOrderCheck {
   }
 
   /** Tests whether the rows of {@code read} have had no commit since the first call. */
-  private CompletableFuture<Boolean> probeShard(Read read) {
+  CompletableFuture<Boolean> probeShard(Read read) {
     var call =
         new ShardCall(
             PROBE.withEffects(

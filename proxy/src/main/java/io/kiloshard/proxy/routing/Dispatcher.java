@@ -146,8 +146,14 @@ final class Dispatcher {
     boolean writes = call.statement().access() != Access.READ;
     var read = new CommitOrderCheck.Read(shardId, buckets, call.statement().effects());
     statement.reads.recordRead(round, read);
+    TargetRowCheck rowCheck =
+        writes && round.exportScope != null
+            ? TargetRowCheck.tryCreate(session, settings, round.exportScope, read, call)
+            : null;
     WriteValidation writeValidation =
-        writes && owner != null && readScope != null ? prepareValidation(read, call) : null;
+        writes && owner != null && readScope != null
+            ? prepareValidation(read, call, rowCheck)
+            : null;
     return sendExecute(owner, shardId, buckets, call, writeValidation)
         .thenCompose(
             reply -> {
@@ -159,6 +165,11 @@ final class Dispatcher {
                 return (writeValidation != null
                         ? writeValidation.validateReply(completed)
                         : validateReply(read, completed))
+                    .thenCompose(
+                        isValid ->
+                            isValid && rowCheck != null
+                                ? rowCheck.checkRows()
+                                : CompletableFuture.completedFuture(isValid))
                     .thenCompose(
                         isValid ->
                             isValid
@@ -176,20 +187,29 @@ final class Dispatcher {
             });
   }
 
-  private @Nullable WriteValidation prepareValidation(CommitOrderCheck.Read read, ShardCall call) {
+  private @Nullable WriteValidation prepareValidation(
+      CommitOrderCheck.Read read, ShardCall call, @Nullable TargetRowCheck rowCheck) {
     statement.reads.recordValidatedWrite(read.buckets(), call, settings);
     return round.canBeRejected || round.key instanceof CommitWatch
         ? new WriteValidation(
             client,
             statement,
             round.key instanceof CommitWatch watch ? watch : null,
-            reply -> validateReply(read, reply))
+            reply ->
+                rowCheck == null
+                    ? validateReply(read, reply)
+                    : validateReply(read, reply).thenApply(rowCheck::deferVerdict))
         : null;
   }
 
   /** Sends a call of a {@link GroupAttempt}, which interprets the reply itself. */
   CompletableFuture<ShardReply> sendOnce(int shardId, BucketSet buckets, ShardCall call) {
-    readScope = ReadScope.ALL_COMMITS;
+    return sendOnce(shardId, buckets, call, ReadScope.ALL_COMMITS);
+  }
+
+  CompletableFuture<ShardReply> sendOnce(
+      int shardId, BucketSet buckets, ShardCall call, ReadScope scope) {
+    readScope = scope;
     return sendExecute(
         needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call, null);
   }
@@ -292,9 +312,17 @@ final class Dispatcher {
     if (readScope == null) {
       return CompletableFuture.completedFuture(true);
     }
-    return statement.reads.acceptsReply(round, reply.quietNanos())
-        ? statement.reads.checkCommitOrder(round, read, reply.commitAgeNanos())
-        : CompletableFuture.completedFuture(false);
+    CompletableFuture<Boolean> verdict =
+        statement.reads.acceptsReply(round, reply.quietNanos())
+            ? statement.reads.checkCommitOrder(round, read, reply.commitAgeNanos())
+            : CompletableFuture.completedFuture(false);
+    return verdict.thenApply(
+        isValid -> {
+          if (!isValid) {
+            statement.reads.recordConflict(read);
+          }
+          return isValid;
+        });
   }
 
   private static CompletableFuture<Optional<Result>> rejectResult(Result result) {

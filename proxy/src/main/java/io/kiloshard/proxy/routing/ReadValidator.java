@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TableName;
@@ -70,6 +71,12 @@ final class ReadValidator {
 
     /** Whether the round opens portals that must see the transaction's later writes. */
     boolean staysInTransaction;
+
+    /** See {@link AnchoredReads}. */
+    boolean precedesAnchor;
+
+    /** The exported cut with which the round must agree, although it cannot read that. */
+    @Nullable ReadScope exportScope;
 
     /** Set if the round must agree only with itself. */
     private @Nullable ReadValidator ownValidator;
@@ -167,14 +174,11 @@ final class ReadValidator {
 
   private long partitionHash;
 
-  /** Cleared for an attempt whose cut would hold commits for too long. */
-  boolean checksOrder = true;
+  /** Set for an attempt that is too slow for a cut that holds commits between its rounds. */
+  private @Nullable AnchoredReads anchoredReads;
 
-  /**
-   * Set for an attempt that reads exported snapshots also on the shards where its transaction has
-   * written, so that its cut holds no commit. It is rejected once it {@link #needsTransaction}.
-   */
-  boolean bypassesTransaction;
+  /** The tables of the calls that validation has rejected. */
+  TableSet conflictTables = TableSet.EMPTY;
 
   /** Whether a validated call of any attempt has written, or read its transaction's writes. */
   boolean needsTransaction;
@@ -192,6 +196,20 @@ final class ReadValidator {
     startMark = session.markEffects();
   }
 
+  /** Must precede the first round of an attempt that has a plan. See {@link AnchoredReads}. */
+  void anchorReads(TableSet busyTables, boolean alwaysExportsCut) {
+    anchoredReads =
+        new AnchoredReads(session, busyTables, requireNonNull(plan).tables(), alwaysExportsCut);
+  }
+
+  boolean isAnchored() {
+    return anchoredReads != null;
+  }
+
+  void recordConflict(CommitOrderCheck.Read read) {
+    conflictTables = conflictTables.union(read.effects().getAccessedTables());
+  }
+
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, int shardId, ShardCall call) {
     // The next attempt may choose other rows, which are free.
@@ -200,10 +218,10 @@ final class ReadValidator {
       return null;
     }
     round.staysInTransaction = round.transaction != null && call.rowLimit() != 0;
-    needsTransaction |=
-        round.staysInTransaction
-            || dependsOnTransaction(round.transaction, shardId, call.statement());
-    if (bypassesTransaction && needsTransaction) {
+    boolean dependsOnTransaction = dependsOnTransaction(round, shardId, call.statement());
+    needsTransaction |= dependsOnTransaction;
+    if (anchoredReads != null && round.readsExport && dependsOnTransaction) {
+      // A redirect has led to a shard on which the transaction has written.
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
     if (round.scope != null) {
@@ -269,9 +287,10 @@ final class ReadValidator {
     return round.scope;
   }
 
-  private static boolean dependsOnTransaction(
-      @Nullable Transaction transaction, int shardId, ShardStatement statement) {
+  private static boolean dependsOnTransaction(Round round, int shardId, ShardStatement statement) {
+    Transaction transaction = round.transaction;
     return statement.access() != ShardStatement.Access.READ
+        || round.staysInTransaction
         || transaction != null
             && transaction.hasWritten(shardId, statement.effects().getAccessedTables());
   }
@@ -354,8 +373,7 @@ final class ReadValidator {
       return;
     }
     if (isComplete && result.getAffectedRowCount() == 1 && roundCount == 0) {
-      order = null;
-      startNanos = System.nanoTime();
+      restartValidation();
     } else {
       addRound(round.key, statement);
       hasWrittenAfterRead = true;
@@ -386,6 +404,9 @@ final class ReadValidator {
 
   /** Must precede each call that {@link #admitCall} has admitted. */
   void recordRead(Round round, CommitOrderCheck.Read read) {
+    if (anchoredReads != null && (round.precedesAnchor || round.expectsKeyedRow)) {
+      anchoredReads.recordEarlierRead(read);
+    }
     if (round.ownValidator != null) {
       round.ownValidator.getOrderCheck().recordRead(read);
     } else if (round.scope != null || round.expectsKeyedRow) {
@@ -404,11 +425,8 @@ final class ReadValidator {
   CompletableFuture<Boolean> checkCommitOrder(
       Round round, CommitOrderCheck.Read read, long commitAgeNanos) {
     CommitOrderCheck check = (round.ownValidator == null ? this : round.ownValidator).order;
-    // After an abandoned cut, every attempt would wait for a row, and then meet newer commits.
     boolean isExempt =
         round.scope == null
-            || hasAbandonedCut
-            || !checksOrder
             || !canRepeatAttempt()
             || round.ownValidator == null
                 && roundCount == 1
@@ -467,14 +485,21 @@ final class ReadValidator {
   /** Validates the following rounds as if they began the statement. None may be in progress. */
   void forgetRounds() {
     releaseCut();
-    order = null;
-    startNanos = System.nanoTime();
+    restartValidation();
     tables = TableSet.EMPTY;
     earlierTables = TableSet.EMPTY;
     roundCount = 0;
     hasWrittenAfterRead = false;
     hasAbandonedCut = false;
     hasScannedUnlockedRows = false;
+  }
+
+  private void restartValidation() {
+    order = null;
+    startNanos = System.nanoTime();
+    if (anchoredReads != null) {
+      anchoredReads = anchoredReads.createSuccessor();
+    }
   }
 
   /** An implicit transaction needs none, since a failure rolls it back. */
@@ -490,6 +515,11 @@ final class ReadValidator {
   boolean exceedsMaxHold() {
     return TimeUnit.NANOSECONDS.toMillis(hasWritten ? nanosBeforeWrite : getElapsedNanos())
         > MAX_HOLD_MILLIS;
+  }
+
+  /** Whether a cut could have held commits for this whole attempt. */
+  boolean fitsMaxHold() {
+    return TimeUnit.NANOSECONDS.toMillis(getElapsedNanos()) <= MAX_HOLD_MILLIS;
   }
 
   boolean hasPlan() {
@@ -513,20 +543,26 @@ final class ReadValidator {
     boolean holdsAcrossWrites =
         writesAfterWrite
             || (readsAfterWrite || previous.readsAfterWrite()) && ownTables.intersects(tables);
-    return previous.union(
+    var observed =
         new ReadPlan(
             tables,
-            roundCount > 1,
+            // Only such a cut holds all commits for a single round that waits for its snapshot.
+            roundCount > 1 || anchoredReads != null && needsTransaction,
             hasValidatedWrite || readsAfterWrite,
             readsAfterWrite,
             holdsAcrossWrites ? holdMillis : 0,
             holdMillis,
-            0));
+            0);
+    // No held commit delays an anchored attempt, so it shows how long the writes themselves take.
+    return anchoredReads == null ? previous.union(observed) : observed.union(previous);
   }
 
   /** Lets the next executions of the statement start with the cut that this attempt needed. */
   void recordHint() {
-    if (firstStatement != null && plan != null && heldShardIds.isEmpty()) {
+    if (firstStatement != null
+        && plan != null
+        && heldShardIds.isEmpty()
+        && !(isAnchored() && needsTransaction)) {
       CutHints.of(client)
           .recordPlan(
               firstStatement, plan.adaptToDurations(cutNanos, getElapsedNanos() - cutNanos));
@@ -554,6 +590,9 @@ final class ReadValidator {
     if (exportedCut != null) {
       exportedCut.thenAccept(Cut::release);
       exportedCut = null;
+    }
+    if (anchoredReads != null) {
+      anchoredReads.releaseCut();
     }
   }
 
@@ -605,6 +644,9 @@ final class ReadValidator {
     hasValidatedWrite |= writes;
     readsAfterWrite |= hasWrittenAfterRead;
     writesAfterWrite |= writes && hasWrittenAfterRead;
+    if (anchoredReads != null) {
+      return startAnchoredRound(anchoredReads, round, shardId, statement, writes);
+    }
     // A call in progress was sent with the narrower scope, so it cannot report these tables.
     CompletableFuture<Void> start =
         tables.equals(previousTables)
@@ -621,7 +663,7 @@ final class ReadValidator {
     if (current != null && !hasAbandonedCut && !coversRound(current, writes)) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
-    round.canBeRejected =
+    round.canBeRejected |=
         roundCount > 1
             || round.shardIds.size() > 1
             || current != null && current.hasSeveralRounds();
@@ -632,7 +674,7 @@ final class ReadValidator {
     boolean isLastStep =
         current == null || !current.hasSeveralRounds() || writes && current.heldWriteMillis() == 0;
     boolean readsCopy = !writes && exportedCut != null;
-    round.readsExport = readsCopy || bypassesTransaction;
+    round.readsExport = readsCopy;
     CompletableFuture<Cut> source = readsCopy ? exportedCut : cut;
     if (writes && isLastStep && cut != null) {
       // The write can wait for a transaction whose commit another shard holds.
@@ -654,6 +696,23 @@ final class ReadValidator {
                     scopePartitionHash));
   }
 
+  private CompletableFuture<ReadScope> startAnchoredRound(
+      AnchoredReads anchored, Round round, int shardId, ShardStatement statement, boolean writes) {
+    CompletableFuture<Void> earlierRounds =
+        CompletableFuture.allOf(runningRounds.toArray(CompletableFuture<?>[]::new));
+    runningRounds.removeIf(CompletableFuture::isDone);
+    runningRounds.add(round.end);
+    boolean needsHeldCut =
+        dependsOnTransaction(round, shardId, statement)
+            || round.shardIds.stream().anyMatch(id -> dependsOnTransaction(round, id, statement));
+    round.canBeRejected = true;
+    return anchored.startRound(
+        round,
+        statement.effects().getAccessedTables(),
+        earlierRounds,
+        needsHeldCut ? () -> startSeparateRound(round, shardId, statement, writes) : null);
+  }
+
   private void addRound(@Nullable Object key, ShardStatement statement) {
     if (roundCount++ == 0) {
       firstStatement = statement;
@@ -671,7 +730,7 @@ final class ReadValidator {
 
   private void startCut(Round round, ShardStatement statement) {
     Transaction transaction = round.transaction;
-    if (plan == null && checksOrder && (transaction == null || !transaction.hasWritten())) {
+    if (plan == null && (transaction == null || !transaction.hasWritten())) {
       plan = CutHints.of(client).findPlan(statement);
     }
     ReadPlan current = plan;
@@ -683,6 +742,8 @@ final class ReadValidator {
             ? client.listOwnerShardIds()
             : round.shardIds;
     client.getView().recordStatementCut();
+    // A call that outlasts the hold must agree with snapshots that are older than the first call.
+    getOrderCheck();
     boolean isBrief = current.briefHoldMillis() > 0;
     heldShardIds =
         shardIds.stream()
@@ -691,9 +752,7 @@ final class ReadValidator {
                     isBrief
                         || current.writes()
                         || round.staysInTransaction
-                        || !bypassesTransaction
-                            && transaction != null
-                            && transaction.hasWritten(id))
+                        || transaction != null && transaction.hasWritten(id))
             .collect(Collectors.toSet());
     var request =
         new CutRequest(
@@ -706,10 +765,7 @@ final class ReadValidator {
     CompletableFuture<Void> locked = CompletableFuture.allOf();
     if (current.heldWriteMillis() > 0 && earlierWriteLocks != null && transaction != null) {
       createSavepoint(transaction);
-      locked =
-          earlierWriteLocks
-              .lockRows(session, transaction)
-              .thenRun(() -> startNanos = System.nanoTime());
+      locked = earlierWriteLocks.lockRows(session, transaction).thenRun(this::restartValidation);
     }
     cut =
         locked

@@ -19,15 +19,17 @@ final class StatementRetry<T> {
   /** A statement this short first tries the current state again, which is cheaper than a cut. */
   private static final long SHORT_STATEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The order of commits alone justifies no longer hold. */
+  /** The order of commits justifies a longer hold only after {@link AnchoredReads} has failed. */
   private static final long MAX_ORDER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final SessionGateway session;
   private final Supplier<CompletableFuture<T>> attempt;
   private final TableSet ownTables;
   private int attemptCount;
-  private boolean checksOrder = true;
-  private boolean bypassesTransaction;
+  private TableSet busyTables = TableSet.EMPTY;
+  private boolean isAnchored;
+  private boolean hasAnchorFailed;
+  private boolean alwaysExportsCut;
   private boolean mayNeedCutOnlyForOrder;
   private @Nullable ReadValidator previousReads;
 
@@ -51,8 +53,11 @@ final class StatementRetry<T> {
     }
     previousReads = statement.reads;
     statement.reads.enableRepetition();
-    statement.reads.checksOrder = checksOrder;
-    statement.reads.bypassesTransaction = bypassesTransaction;
+    if (isAnchored) {
+      statement.reads.anchorReads(
+          statement.reads.needsTransaction && !busyTables.isEmpty() ? busyTables : TableSet.ALL,
+          alwaysExportsCut);
+    }
     return Futures.callSafely(attempt)
         .handle(
             (result, failure) -> {
@@ -89,11 +94,18 @@ final class StatementRetry<T> {
                     : runAttempt(plan));
   }
 
-  /**
-   * Returns null if the statement should read the current state, and only see transactions whole.
-   */
-  private @Nullable ReadPlan choosePlan(ReadValidator reads) {
+  /** Also decides whether the next attempt {@link #isAnchored}. */
+  private ReadPlan choosePlan(ReadValidator reads) {
     ReadPlan plan = reads.describeReads(ownTables);
+    boolean hasNewBusyTable = !busyTables.containsAll(reads.conflictTables);
+    busyTables = busyTables.union(reads.conflictTables);
+    if (isAnchored) {
+      // Two rounds that cannot share an exported snapshot have busy rows.
+      hasAnchorFailed |= !hasNewBusyTable && reads.needsTransaction;
+      alwaysExportsCut = hasAnchorFailed && !alwaysExportsCut;
+      isAnchored = !hasAnchorFailed || !reads.fitsMaxHold();
+      return plan;
+    }
     // The plan of a first attempt comes from an earlier execution's conflict.
     mayNeedCutOnlyForOrder |= attemptCount == 1 && reads.hasPlan();
     // A single step holds commits only until it has its snapshot, unless such a cut has just
@@ -101,15 +113,12 @@ final class StatementRetry<T> {
     boolean needsLongHold =
         (plan.hasSeveralRounds() || reads.hasPlan()) && (plan.writes() || !ownTables.isEmpty());
     boolean isSlowForOrder =
-        checksOrder && mayNeedCutOnlyForOrder && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS;
+        !hasAnchorFailed
+            && mayNeedCutOnlyForOrder
+            && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS;
     // A cut that must expire before the last step would only stall the writers.
-    boolean holdsTooLong =
+    isAnchored =
         needsLongHold && (isSlowForOrder || (plan.hasSeveralRounds() && reads.exceedsMaxHold()));
-    bypassesTransaction = (bypassesTransaction || holdsTooLong) && !reads.needsTransaction;
-    if (holdsTooLong && !bypassesTransaction) {
-      checksOrder = false;
-      return null;
-    }
     return plan;
   }
 

@@ -29,19 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdvisoryLocks {
   private static final int MAX_LOCK_COUNT = 8;
-  private static final int RETRY_DELAY_MILLIS = 100;
 
   private static final String CHECK_TRANSACTION_LOCKS =
       """
       SELECT kiloshard.check_advisory_key($1, jsonb_agg(%s))
         FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
-      """
-          .formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
-
-  private static final String FIND_HOLDER =
-      """
-      SELECT FROM pg_catalog.pg_locks
-       WHERE locktype = 'advisory' AND granted AND %s = $1 AND (mode = 'ExclusiveLock' OR NOT $2) LIMIT 1
       """
           .formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
 
@@ -87,7 +79,7 @@ final class AdvisoryLocks {
     }
     checkNewLock(key);
     return checkTransactionLocks(key, session.getGateway())
-        .thenCompose(_ -> acquireWhileHeld(key, waits, session, /* wasHeld= */ false));
+        .thenCompose(_ -> acquireWithRetry(key, waits, session));
   }
 
   /** The lock's own transaction would wait forever for a lock of the client's transaction. */
@@ -97,63 +89,6 @@ final class AdvisoryLocks {
             Buckets.HOME_BUCKET,
             ShardCall.ofCatalogRead(CHECK_TRANSACTION_LOCKS, key.formatValues()))
         : CompletableFuture.allOf();
-  }
-
-  /**
-   * A request that gets no backend times out in the agent. That is no error while another session
-   * has the lock.
-   *
-   * @param wasHeld whether the previous attempt found a holder
-   */
-  private CompletableFuture<Boolean> acquireWhileHeld(
-      LockKey key, boolean waits, Session session, boolean wasHeld) {
-    return acquireWithRetry(key, waits, session)
-        .exceptionallyCompose(
-            failure -> {
-              if (!SqlException.from(failure).hasSqlState(SqlState.OVERLOADED)
-                  || waits && !mayWaitWithoutBackend(session)) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              return hasConflictingHolder(key, session.getGateway())
-                  .thenCompose(
-                      isHeld -> {
-                        if (!isHeld && !wasHeld) {
-                          return CompletableFuture.failedFuture(failure);
-                        }
-                        return waits
-                            ? shardClient
-                                .scheduleDelay(RETRY_DELAY_MILLIS)
-                                .thenCompose(_ -> acquireWhileHeld(key, true, session, isHeld))
-                            : completedFuture(false);
-                      });
-            });
-  }
-
-  /**
-   * Neither {@code lock_timeout} nor the deadlock detector sees such a wait, so the session must
-   * hold no lock for which another could wait.
-   */
-  private boolean mayWaitWithoutBackend(Session session) {
-    return session.getSettings().getValues().getOrDefault("lock_timeout", "0").matches("0+ *[a-z]*")
-        && heldLocks.isEmpty()
-        && !session.getGateway().hasWritten()
-        && !session.getGateway().hasSingleSnapshot()
-        && session.getPortals().getPortalNames().isEmpty();
-  }
-
-  private static CompletableFuture<Boolean> hasConflictingHolder(
-      LockKey key, ShardGateway gateway) {
-    AdvisoryLockCalls.Lock lock =
-        AdvisoryLockCalls.parseAcquisition(
-            AdvisoryLockCalls.createAcquisition(key.values(), key.isShared(), false));
-    return lock == null
-        ? completedFuture(false)
-        : gateway
-            .createBackgroundGateway()
-            .execute(
-                Buckets.HOME_BUCKET,
-                ShardCall.ofCatalogRead(FIND_HOLDER, lock.key(), Boolean.toString(lock.isShared())))
-            .thenApply(result -> result.rows().rowCount() > 0);
   }
 
   private CompletableFuture<Boolean> acquireWithRetry(LockKey key, boolean waits, Session session) {
@@ -177,12 +112,15 @@ final class AdvisoryLocks {
         .execute(
             Buckets.HOME_BUCKET,
             AdvisoryLockCalls.createAcquisition(key.values(), key.isShared(), waits))
-        .thenCompose(result -> sendCheck(lock).thenApply(_ -> result))
+        .thenCompose(
+            result ->
+                waits || result.rows().decodeRows().getFirst()[0][0] == 't'
+                    ? sendCheck(lock).thenApply(_ -> true)
+                    : completedFuture(false))
         .handle(
-            (result, failure) -> {
+            (isGranted, failure) -> {
               acquiringGateway = null;
-              if (failure == null
-                  && (waits || result.rows().decodeRows().getFirst()[0][0] == 't')) {
+              if (failure == null && isGranted) {
                 scheduleCheck(lock);
                 checkLease(lock);
                 return true;

@@ -624,16 +624,29 @@ public final class Transaction {
     }
     markEnded();
     var parts = new ArrayList<Participant>(participants.size());
+    var lockHolders = new ArrayList<Participant>(0);
     for (Participant participant : participants.values()) {
       if (needsCommit(participant)) {
         parts.add(participant);
+      } else if (participant.written) {
+        lockHolders.add(participant);
       } else {
         sendRollback(participant);
       }
     }
-    if (parts.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> commit =
+        parts.isEmpty() ? CompletableFuture.allOf() : commitParts(parts);
+    if (lockHolders.isEmpty()) {
+      return commit;
     }
+    // The next holder of a lock must see the commit, and the client's next statement no lock.
+    return commit
+        .handle((_, _) -> Futures.mapConcurrently(lockHolders, this::sendRollback))
+        .thenCompose(rollbacks -> rollbacks)
+        .thenCompose(_ -> commit);
+  }
+
+  private CompletableFuture<Void> commitParts(List<Participant> parts) {
     CompletableFuture<Void> commit =
         new CommitCoordinator(client, id, CommitPlan.choose(parts)).commit();
     if (hasChangedClientData) {

@@ -28,11 +28,35 @@ public final class LockQueries {
             List.of(),
             LockingClause.WaitPolicy.WAIT);
     return formatQuery(
-        Stream.<FromItem>concat(Stream.of(write.table()), write.from().stream())
-            .map(item -> item.span().getText(sql))
-            .collect(joining(", ")),
-        write.where() == null ? "true" : write.where().span().getText(sql),
+        formatFrom(sql, write),
+        formatCondition(sql, write),
         clause.formatFor(SqlText.quoteIdentifier(write.table().getVisibleName())));
+  }
+
+  /**
+   * Renders a query that locks nothing, and returns a checksum of the row versions that {@code
+   * write} selects. Returns null where {@link #formatQuery(String, Modification)} does.
+   */
+  public static @Nullable String formatChecksumQuery(String sql, Modification write) {
+    if (formatQuery(sql, write) == null) {
+      return null;
+    }
+    return ("SELECT pg_catalog.sum(pg_catalog.hashtextextended("
+            + "ROW(%1$s.tableoid, %1$s.ctid, %1$s.xmin)::pg_catalog.text, 0)) FROM %2$s WHERE (%3$s)")
+        .formatted(
+            SqlText.quoteIdentifier(write.table().getVisibleName()),
+            formatFrom(sql, write),
+            formatCondition(sql, write));
+  }
+
+  private static String formatFrom(String sql, Modification write) {
+    return Stream.<FromItem>concat(Stream.of(write.table()), write.from().stream())
+        .map(item -> item.span().getText(sql))
+        .collect(joining(", "));
+  }
+
+  private static String formatCondition(String sql, Modification write) {
+    return write.where() == null ? "true" : write.where().span().getText(sql);
   }
 
   static @Nullable String formatQuery(String from, String condition, String locking) {

@@ -1,5 +1,7 @@
 package io.kiloshard.sql.plan;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Effects;
@@ -12,26 +14,76 @@ import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Parser;
 import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.Token;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Derives the call that takes the row locks of a planned call, and has no other effect. */
+/** Derives calls that select the rows of a planned write or lock, and do not change them. */
 public final class LockCalls {
   private LockCalls() {}
 
-  /** Returns null if {@code call} has no such form. */
+  /** Returns the call that only takes the row locks of {@code call}, or null if there is none. */
   public static @Nullable ShardCall createCall(ShardCall call, Catalog catalog) {
+    return deriveCall(call, catalog, LockCalls::formatQuery, ShardStatement.Access.WRITE);
+  }
+
+  /**
+   * Returns the read for {@link LockQueries#formatChecksumQuery}. Returns null if there is none, or
+   * {@code call} may read other rows than those that it changes.
+   */
+  public static @Nullable ShardCall createChecksumCall(ShardCall call, Catalog catalog) {
+    if (!readsOnlyTarget(call.statement(), catalog)) {
+      return null;
+    }
+    return deriveCall(
+        call,
+        catalog,
+        sql ->
+            Parser.parseStatement(sql) instanceof Modification write
+                ? LockQueries.formatChecksumQuery(sql, write)
+                : null,
+        ShardStatement.Access.READ);
+  }
+
+  /** A name that precedes a dot qualifies a column, and any other may be a table reference. */
+  private static boolean readsOnlyTarget(ShardStatement statement, Catalog catalog) {
+    if (statement.effects().readTables() == null || mayCallRoutine(statement.sql(), catalog)) {
+      return false;
+    }
+    Set<String> names =
+        catalog.tables().stream().map(table -> table.name().name()).collect(toSet());
+    List<Token> tokens = Lexer.tokenize(statement.sql());
+    return IntStream.range(0, tokens.size())
+            .filter(
+                index ->
+                    tokens.get(index).isIdentifier()
+                        && names.contains(tokens.get(index).value())
+                        && (index + 1 == tokens.size() || !tokens.get(index + 1).is(".")))
+            .count()
+        == 1;
+  }
+
+  private static boolean mayCallRoutine(String sql, Catalog catalog) {
+    return Lexer.tokenize(sql).stream()
+        .anyMatch(token -> token.isIdentifier() && catalog.findRoutine(token.value()).isPresent());
+  }
+
+  private static @Nullable ShardCall deriveCall(
+      ShardCall call,
+      Catalog catalog,
+      Function<String, @Nullable String> formatter,
+      ShardStatement.Access access) {
     ShardStatement statement = call.statement();
     Effects effects = statement.effects();
-
     String sql =
         effects.hasFlag(Effects.Flag.PLANNED) && call.executionCount() == 1
-            ? formatQuery(statement.sql())
+            ? formatter.apply(statement.sql())
             : null;
-    if (sql == null
-        || Lexer.tokenize(sql).stream()
-            .anyMatch(
-                token -> token.isIdentifier() && catalog.findRoutine(token.value()).isPresent())) {
+    if (sql == null || mayCallRoutine(sql, catalog)) {
       return null;
     }
     // A shard cannot infer the type of a parameter that the query does not use.
@@ -48,10 +100,10 @@ public final class LockCalls {
     return new ShardCall(
         new ShardStatement(
             sql,
-            filteredSql == null ? null : formatQuery(filteredSql),
+            filteredSql == null ? null : formatter.apply(filteredSql),
             types,
-            ShardStatement.Access.WRITE,
-            WriteScope.EMPTY,
+            access,
+            access == ShardStatement.Access.READ ? null : WriteScope.EMPTY,
             effects.withRowTarget(null)),
         new Parameters(call.parameters().formats(), values, new short[0]));
   }

@@ -13,11 +13,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostAdvisoryLockTest {
   private static final int LOCK_KEY = 918_273;
@@ -96,6 +96,15 @@ class LostAdvisoryLockTest {
       Sql.executeSql(holder, "SELECT pg_advisory_lock(918276)");
       for (int index = 0; index < 60; index++) {
         connections.add(TestCluster.getShared().openConnection());
+        Sql.executeSql(
+            connections.getLast(),
+            List.of(
+                    "SELECT",
+                    "SET lock_timeout = 0",
+                    "SET lock_timeout = '10min'",
+                    "SELECT pg_advisory_lock(918276, %d)".formatted(index),
+                    "BEGIN ISOLATION LEVEL REPEATABLE READ")
+                .get(index % 5));
         waits.add(startLock(connections.getLast(), "918276"));
       }
       // A request waits for a backend for 5 s.
@@ -116,30 +125,53 @@ class LostAdvisoryLockTest {
     assertThat(sqlStates).containsOnly("");
   }
 
-  /** The deadlock detector cannot see which lock a request without a backend waits for. */
   @Test
-  void deadlockEndsWhileOtherRequestsUseAllBackends() throws Exception {
-    assertThat(runDeadlockBesideWaiters()).containsAnyOf("40P01", "53300");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-advisory-lock-two-holders.md",
-      withExceptions = AssertionError.class)
   void deadlockIsDetectedWhileOtherRequestsUseAllBackends() throws Exception {
-    assertThat(runDeadlockBesideWaiters()).containsExactlyInAnyOrder("", "40P01");
+    try (Connection first = TestCluster.getShared().openConnection();
+        Connection second = TestCluster.getShared().openConnection()) {
+      Sql.executeSql(first, "SELECT pg_advisory_lock(918278)");
+      Sql.executeSql(second, "SELECT pg_advisory_lock(918279)");
+      assertThat(
+              runBesideWaiters(
+                  () -> {
+                    var cycle = List.of(startLock(first, "918279"), startLock(second, "918278"));
+                    Polling.waitUntil(
+                        "both requests of the cycle have ended",
+                        () -> cycle.stream().allMatch(Future::isDone));
+                    return cycle.stream().map(Future::resultNow).toList();
+                  }))
+          .containsExactlyInAnyOrder("", "40P01");
+    }
   }
 
-  private static List<String> runDeadlockBesideWaiters() throws Exception {
+  /** A request that waits for a backend would get 57014 after 4 s, or 53300 after 5 s. */
+  @Test
+  void requestsNeedNoBackendWhileOtherRequestsUseAll() throws Exception {
+    try (Connection first = TestCluster.getShared().openConnection();
+        Connection second = TestCluster.getShared().openConnection()) {
+      assertThat(
+              runBesideWaiters(
+                  () -> {
+                    Sql.executeSql(first, "SET statement_timeout = '4s'");
+                    String attempt = Sql.queryString(first, "SELECT pg_try_advisory_lock(918277)");
+                    Sql.executeSql(first, "SELECT pg_advisory_lock_shared(918280)");
+                    Sql.executeSql(second, "SELECT pg_advisory_lock_shared(918280)");
+                    Sql.executeSql(
+                        second, "SELECT pg_advisory_unlock_all()", "SET lock_timeout = '200ms'");
+                    return List.of(attempt, startLock(second, "918280").get());
+                  }))
+          .containsExactly("f", "55P03");
+      Sql.executeSql(first, "SELECT pg_advisory_unlock_all()");
+    }
+  }
+
+  /** Runs {@code action} while 50 sessions wait for the lock 918277. */
+  private static List<String> runBesideWaiters(Callable<List<String>> action) throws Exception {
     TestCluster cluster = TestCluster.getShared();
     var connections = new ArrayList<Connection>();
     var waits = new ArrayList<Future<String>>();
-    try (Connection holder = cluster.openConnection();
-        Connection first = cluster.openConnection();
-        Connection second = cluster.openConnection()) {
+    try (Connection holder = cluster.openConnection()) {
       Sql.executeSql(holder, "SELECT pg_advisory_lock(918277)");
-      Sql.executeSql(first, "SELECT pg_advisory_lock(918278)");
-      Sql.executeSql(second, "SELECT pg_advisory_lock(918279)");
       for (int index = 0; index < 50; index++) {
         connections.add(cluster.openConnection());
         waits.add(startLock(connections.getLast(), "918277"));
@@ -147,11 +179,7 @@ class LostAdvisoryLockTest {
       Polling.waitUntil(
           "the requests use all backends",
           () -> cluster.queryShards("SELECT pid FROM pg_locks WHERE NOT granted").size() >= 45);
-      var cycle = List.of(startLock(first, "918279"), startLock(second, "918278"));
-
-      Polling.waitUntil(
-          "both requests of the cycle have ended", () -> cycle.stream().allMatch(Future::isDone));
-      return cycle.stream().map(Future::resultNow).toList();
+      return action.call();
     } finally {
       for (Future<String> wait : waits) {
         wait.get();

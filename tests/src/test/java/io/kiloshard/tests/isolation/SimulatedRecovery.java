@@ -146,6 +146,11 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   }
 
   @Override
+  public List<AdvisoryWait> listAdvisoryWaits() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public List<BackendUse> listBackends() {
     throw new UnsupportedOperationException();
   }

@@ -212,6 +212,41 @@ class WriteStepIsolationTest {
     }
   }
 
+  /**
+   * Each writer inserts a row into savings, and then one into accounts, so no snapshot has more new
+   * accounts. The first step takes 400 ms.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT                        | WITH changed AS (UPDATE accounts SET visits = (SELECT count(*) FROM savings WHERE SLOW) RETURNING visits) SELECT max(visits) - count(*) FROM changed
+          SELECT                        | WITH first AS (UPDATE savings SET visits = 1 WHERE SLOW RETURNING 1), second AS (UPDATE accounts SET visits = (SELECT count(*) FROM first) RETURNING visits) SELECT max(visits) - count(*) FROM second
+          UPDATE accounts SET visits = 1 | SELECT max(total) - count(*) FROM accounts, (SELECT count(*) AS total FROM savings WHERE SLOW) first
+          """)
+  void slowStatementSeesSteadyCommitsInOrder(String firstSql, String template) throws Exception {
+    String sql =
+        template.replace(
+            "SLOW", "(id <> %d OR pg_sleep(0.4) IS NOT NULL)".formatted(bank.getKey(0)));
+    var lastKey = new AtomicLong(100_000);
+    bank.runBeside(
+        connection -> {
+          long key = lastKey.incrementAndGet();
+          executeSql(
+              connection,
+              "INSERT INTO savings VALUES (%d, 0)".formatted(key),
+              "INSERT INTO accounts VALUES (%d, 0)".formatted(key));
+          Thread.sleep(10);
+        },
+        1,
+        connection -> {
+          executeSql(connection, "BEGIN", firstSql);
+          assertThat(queryLong(connection, sql)).isNotNegative();
+          executeSql(connection, "COMMIT");
+        });
+  }
+
   /** The lock query of a repeated DELETE needs the UPDATE privilege. */
   @Test
   void repeatedDeleteNeedsNoUpdatePrivilege() throws Exception {
