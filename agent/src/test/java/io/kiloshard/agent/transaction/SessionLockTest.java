@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.agent.TestProxy;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.End;
@@ -15,7 +16,9 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Sends the texts of session-level advisory locks that the proxies of every release send. */
@@ -116,6 +119,36 @@ class SessionLockTest extends AgentFixture {
     transactions.reversed().forEach(transaction -> proxy.runStep(transaction, Step.ROLLBACK));
   }
 
+  /** Each exchange on the shared backend is a transaction of its own. */
+  @Test
+  void checksThatWaitTogetherShareAnExchange() throws Exception {
+    List<Participation> holders = IntStream.range(100, 300).mapToObj(this::acquireLock).toList();
+    String pid = proxy.runRead("SELECT min(pid) FROM pg_locks WHERE locktype = 'advisory'");
+    long earlierCount = countTransactions(holders.getFirst());
+
+    runProgram("kill", "-STOP", pid);
+    List<CompletableFuture<ShardReply>> checks;
+    try {
+      checks = holders.stream().map(this::sendCheck).toList();
+      assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+    } finally {
+      runProgram("kill", "-CONT", pid);
+    }
+
+    assertThat(checks.stream().map(TestProxy::awaitText)).containsOnly("read committed");
+    assertThat(countTransactions(holders.getFirst()) - earlierCount).isLessThan(holders.size());
+    holders.forEach(holder -> proxy.runStep(holder, Step.ROLLBACK));
+  }
+
+  /** A backend reports its statistics after a transaction, at most once a second. */
+  private long countTransactions(Participation holder) throws InterruptedException {
+    Thread.sleep(1100);
+    checkLock(holder);
+    return Long.parseLong(
+        proxy.runRead(
+            "SELECT xact_commit FROM pg_stat_database WHERE datname = current_database()"));
+  }
+
   private Participation acquireLock(int key) {
     Participation holder = createTransaction();
     assertThat(sendAcquisition(holder, key).join()).isInstanceOf(ShardReply.Completed.class);
@@ -129,6 +162,10 @@ class SessionLockTest extends AgentFixture {
   }
 
   private String checkLock(Participation holder) {
-    return awaitText(proxy.sendStatement(holder, Access.WRITE, "SHOW transaction_isolation"));
+    return awaitText(sendCheck(holder));
+  }
+
+  private CompletableFuture<ShardReply> sendCheck(Participation holder) {
+    return proxy.sendStatement(holder, Access.WRITE, "SHOW transaction_isolation");
   }
 }

@@ -36,8 +36,13 @@ public final class DeadlockRetry {
     this.gateway = gateway;
     this.attempt = attempt;
     transaction = gateway.getTransaction();
-    maxAttemptCount = gateway.hasWritten() ? MAX_ATTEMPT_COUNT_WITH_LOCKS : MAX_ATTEMPT_COUNT;
+    maxAttemptCount = getMaxAttemptCount(gateway);
     savepointIndex = transaction == null ? 0 : transaction.createStatementSavepoint();
+  }
+
+  /** Must be called before the first attempt. */
+  static int getMaxAttemptCount(ShardGateway gateway) {
+    return gateway.hasWritten() ? MAX_ATTEMPT_COUNT_WITH_LOCKS : MAX_ATTEMPT_COUNT;
   }
 
   /** Each {@code attempt} must run atomically on {@code gateway}. */

@@ -225,6 +225,9 @@ final class Dispatcher {
     if (transaction != null) {
       transaction.checkBucketOwner(shardId, buckets);
     }
+    if (writes) {
+      statement.recordWriteCall(call.statement(), session.isInTransaction());
+    }
     CompletableFuture<ShardReply> reply =
         sendRequest(
             owner,

@@ -502,6 +502,10 @@ final class ReadValidator {
     }
   }
 
+  boolean hasSavepoint() {
+    return savepointIndex != NO_SAVEPOINT;
+  }
+
   /** An implicit transaction needs none, since a failure rolls it back. */
   void createSavepoint(@Nullable Transaction transaction) {
     if (savepointIndex == NO_SAVEPOINT

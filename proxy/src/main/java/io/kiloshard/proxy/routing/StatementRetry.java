@@ -2,6 +2,7 @@ package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.ReadPlan;
@@ -12,7 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats a statement that the {@link ReadValidator} rejects, until it reads one state. */
+/**
+ * Repeats a statement that the {@link ReadValidator} rejects, until it reads one state, and one
+ * whose own order of row locks may have caused a deadlock.
+ */
 final class StatementRetry<T> {
   private static final int MAX_ATTEMPT_COUNT = 12;
 
@@ -25,7 +29,9 @@ final class StatementRetry<T> {
   private final SessionGateway session;
   private final Supplier<CompletableFuture<T>> attempt;
   private final TableSet ownTables;
+  private final int maxDeadlockCount;
   private int attemptCount;
+  private int deadlockCount;
   private TableSet busyTables = TableSet.EMPTY;
   private boolean isAnchored;
   private boolean hasAnchorFailed;
@@ -36,6 +42,7 @@ final class StatementRetry<T> {
   private StatementRetry(SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
     this.session = session;
     this.attempt = attempt;
+    maxDeadlockCount = DeadlockRetry.getMaxAttemptCount(session);
     Transaction transaction = session.getTransaction();
     ownTables = transaction == null ? TableSet.EMPTY : transaction.getWrittenTables();
   }
@@ -77,6 +84,14 @@ final class StatementRetry<T> {
     if (error instanceof StaleCatalogException) {
       return undoAttempt(statement, error).thenCompose(_ -> CompletableFuture.failedFuture(error));
     }
+    if (error.hasSqlState(SqlState.DEADLOCK_DETECTED)
+        && statement.canRepeatAfterDeadlock()
+        && ++deadlockCount < maxDeadlockCount
+        && attemptCount < MAX_ATTEMPT_COUNT) {
+      // The wait for the deadlock's detection says nothing about the cut that the statement needs.
+      isAnchored = false;
+      return repeatAttempt(statement, error, null);
+    }
     if (!(error instanceof ReadConflictException) || attemptCount == MAX_ATTEMPT_COUNT) {
       reads.releaseCut();
       // A plain copy keeps an enclosing statement from repeating all the attempts.
@@ -85,7 +100,11 @@ final class StatementRetry<T> {
     mayNeedCutOnlyForOrder |= reads.hasOrderConflict;
     boolean staysOptimistic =
         attemptCount == 1 && !reads.hasPlan() && reads.getElapsedNanos() < SHORT_STATEMENT_NANOS;
-    ReadPlan plan = staysOptimistic ? null : choosePlan(reads);
+    return repeatAttempt(statement, error, staysOptimistic ? null : choosePlan(reads));
+  }
+
+  private CompletableFuture<T> repeatAttempt(
+      StatementState statement, SqlException error, @Nullable ReadPlan plan) {
     return undoAttempt(statement, error)
         .thenCompose(
             _ ->

@@ -3,6 +3,8 @@ package io.kiloshard.proxy.routing;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.LoadShedder;
@@ -48,6 +50,8 @@ final class StatementState {
 
   private final BitSet portalShardIds = new BitSet(0);
   private boolean hasReadAhead;
+  private int writeCallCount;
+  private boolean canUndoLocks = true;
 
   private List<SqlException> previousNotices = List.of();
 
@@ -62,6 +66,25 @@ final class StatementState {
   /** Whether the attempt has had an effect that a repetition would have again, or would miss. */
   boolean hasEffect(SessionGateway session) {
     return !startMark.equals(session.markEffects());
+  }
+
+  /** Must be called before each call that writes or locks. */
+  void recordWriteCall(ShardStatement statement, boolean isInTransactionBlock) {
+    ShardStatement.Access access = statement.access();
+    writeCallCount++;
+    // A DeadlockRetry repeats the statements that lock tables.
+    canUndoLocks &=
+        (access == ShardStatement.Access.WRITE || access == ShardStatement.Access.BATCHED_WRITE)
+            && !statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES)
+            && (!isInTransactionBlock || reads.hasSavepoint());
+  }
+
+  /**
+   * Whether the attempt has locked rows in several calls, and so in another order than one
+   * PostgreSQL, and undoing it releases them all.
+   */
+  boolean canRepeatAfterDeadlock() {
+    return writeCallCount > 1 && canUndoLocks;
   }
 
   /** Forwards notices unless another shard has just sent the same ones, as happens with DDL. */

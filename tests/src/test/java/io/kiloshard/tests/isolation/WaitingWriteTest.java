@@ -7,6 +7,7 @@ import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.cli.node.Signals;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -505,9 +506,6 @@ class WaitingWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-unchanged-key-deadlocks.md",
-      withExceptions = AssertionError.class)
   void upsertOfAnUpdatedRowPassesAWaitingUpsert() throws Exception {
     createUsers("PRIMARY KEY");
     String upsert =
@@ -521,6 +519,136 @@ class WaitingWriteTest {
     rival.get();
 
     assertThat(List.of(holderOutcome, rivalOutcome.get())).containsOnly("success");
+  }
+
+  /** The statement has locked the first shard's rows while it waits for the second shard's. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE savings SET visits = savings.visits + 1 FROM accounts WHERE accounts.id = savings.id",
+        "BEGIN; UPDATE savings SET visits = visits + 1; COMMIT",
+        "BEGIN; DELETE FROM accounts; UPDATE savings SET visits = visits + 1; COMMIT"
+      })
+  void writeOfSeveralShardsRunsAgainAfterADeadlock(String sql) throws Exception {
+    executeSql(holder, "BEGIN", Bank.formatUpdate("savings", bank.getKey(1), 1));
+    Future<?> write = startWaiter(connection -> executeSql(connection, sql));
+    Polling.waitUntil(
+        "the statement has locked the first shard's rows",
+        () -> {
+          try (Connection observer = bank.openConnection(0)) {
+            return isLocked(observer, "savings", bank.getKey(0));
+          }
+        });
+
+    executeSql(holder, Bank.formatUpdate("savings", bank.getKey(0), 1), "COMMIT");
+
+    write.get();
+    assertThat(queryRows(holder, "SELECT DISTINCT visits FROM savings"))
+        .containsExactly(List.of("1"));
+  }
+
+  private static boolean isLocked(Connection connection, String table, int key) {
+    return tryExecuteSql(
+            connection, "SELECT FROM %s WHERE id = %d FOR UPDATE NOWAIT".formatted(table, key))
+        .equals("55P03");
+  }
+
+  /** The transaction's only write is on another shard than its lock, and its backend is paused. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT pg_advisory_xact_lock(918281)", "LOCK accounts"})
+  void lockOfAReadOnlyTransactionLastsUntilItsCommit(String lock) throws Exception {
+    int homeIndex = findHomeShardIndex();
+    int writtenIndex = homeIndex == 0 ? 1 : 0;
+    executeSql(holder, "BEGIN", Bank.formatUpdate("savings", bank.getKey(writtenIndex), 1));
+    List<Long> pids =
+        cluster
+            .queryShards(
+                "SELECT pid FROM pg_locks WHERE relation = '%s.savings'::regclass AND mode = 'RowExclusiveLock'"
+                    .formatted(holder.getSchema()))
+            .stream()
+            .map(row -> Long.parseLong(row.getFirst()))
+            .toList();
+    executeSql(holder, "SET TRANSACTION READ ONLY", lock);
+    String lockQuery =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 918281 OR relation = '%s.accounts'::regclass"
+            .formatted(holder.getSchema());
+    List<List<String>> lockCounts = cluster.queryShards(lockQuery);
+
+    Signals.sendSignal("STOP", pids);
+    var commit =
+        CompletableFuture.supplyAsync(
+            () -> tryExecuteSql(holder, "COMMIT"), Thread::startVirtualThread);
+    try {
+      Thread.sleep(500);
+      assertThat(cluster.queryShards(lockQuery)).isEqualTo(lockCounts).contains(List.of("1"));
+    } finally {
+      Signals.sendSignal("CONT", pids);
+      assertThat(commit.get()).isEqualTo("success");
+    }
+    assertThat(cluster.queryShards(lockQuery)).containsOnly(List.of("0"));
+  }
+
+  private int findHomeShardIndex() {
+    return cluster
+        .getStatus()
+        .get("shards")
+        .valueStream()
+        .map(shard -> shard.get("buckets").valueStream().anyMatch(bucket -> bucket.asInt() == 0))
+        .toList()
+        .indexOf(true);
+  }
+
+  /** Another worker takes the first attempt's jobs when a commit rejects its last step. */
+  @Test
+  void repeatedJobClaimWaitsForNoOtherWorker() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int PRIMARY KEY, priority int, worker int) WITH (shard_key = 'id')",
+        "INSERT INTO jobs VALUES (%d, 1), (%d, 2), (%d, 3)"
+            .formatted(bank.getKey(0), bank.getKey(1), bank.getKey(2)));
+    String claim =
+        """
+        WITH claimed AS (UPDATE jobs SET worker = 1 WHERE id IN (
+          SELECT id FROM jobs ORDER BY priority LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING id)
+        UPDATE accounts SET visits = (SELECT count(*) FROM claimed)""";
+    try (Connection worker = bank.openConnection(1);
+        Connection rival = bank.openConnection(0)) {
+      // Planning would wait for the table lock.
+      executeSql(worker, "BEGIN", claim, "ROLLBACK");
+      executeSql(holder, "BEGIN", "LOCK accounts IN SHARE MODE");
+      var outcome =
+          CompletableFuture.supplyAsync(
+              () -> tryExecuteSql(worker, claim), Thread::startVirtualThread);
+      Polling.waitUntil("the last step waits", cluster::hasLockWaiter);
+      var rivalLock =
+          CompletableFuture.supplyAsync(
+              () ->
+                  tryExecuteSql(
+                      rival,
+                      "BEGIN; SELECT FROM jobs WHERE id = %d FOR UPDATE".formatted(bank.getKey(0))),
+              Thread::startVirtualThread);
+      Polling.waitUntil(
+          "the other worker waits",
+          () ->
+              !cluster
+                  .queryShards(
+                      "SELECT pid FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted")
+                  .isEmpty());
+      executeSql(
+          holder,
+          "INSERT INTO jobs SELECT n, 9 FROM generate_series(1000, 1099) n",
+          "INSERT INTO accounts SELECT n, 0 FROM generate_series(1000, 1099) n",
+          "COMMIT");
+
+      try {
+        assertThat(outcome).succeedsWithin(Duration.ofSeconds(20)).isEqualTo("success");
+        assertThat(rivalLock.get()).isEqualTo("success");
+        assertThat(queryRows(holder, "SELECT priority FROM jobs WHERE worker = 1 ORDER BY 1"))
+            .containsExactly(List.of("2"), List.of("3"));
+      } finally {
+        executeSql(rival, "ROLLBACK");
+      }
+    }
   }
 
   /** The holder removes the first candidate, and moves the second to the end of either order. */
