@@ -1,6 +1,8 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.routing.BucketSet;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
+
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.DataRows;
@@ -17,11 +19,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Locks the first rows of a scatter and no others. It reads candidates without locks, and then
  * locks only as many as are missing, because SKIP LOCKED or a concurrent update can drop any of
  * them.
+ *
+ * <p>A missing candidate may still match under a new key. If that cannot be decided, the result is
+ * that of a later snapshot, as for a statement that began after the wait.
  */
 final class LimitedLock {
   /** Enough that a queue with this many other workers seldom needs a second read. */
@@ -35,31 +42,22 @@ final class LimitedLock {
   private final LongFunction<CompletableFuture<RowBatch>> candidateReader;
   private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
+  private final Function<RowBatch, CompletableFuture<Boolean>> ownLockTest;
+  private final long rowCount;
   private final boolean skipsLockedRows;
   private final boolean hasImmutableKeys;
 
-  /** The limit on {@link #precedingCount}. A query without an order can have no gap. */
-  private final long maxPrecedingCount;
-
+  private final boolean isSorted;
   private final Set<ByteBuffer> seenCandidates = new HashSet<>();
+  private final Set<ByteBuffer> lockedKeys = new HashSet<>();
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
 
   /** How often each key was missing. A row can take it again. */
   private final Map<ByteBuffer, Integer> missCounts = new HashMap<>();
 
-  /** The buckets of all candidates so far. A row never leaves its bucket. */
-  private BucketSet candidateBuckets = BucketSet.EMPTY;
-
   private RowBatch pendingCandidates = RowBatch.EMPTY;
   private long missingCount;
-
-  /**
-   * How many new keys sort before a locked row and before all earlier candidates. They are locked
-   * even beyond the limit, or a row that has begun to match could displace one with a new key, and
-   * leave a gap in the result.
-   */
-  private int precedingCount;
 
   private long prefixLength;
   private boolean mayHaveMoreCandidates = true;
@@ -72,6 +70,7 @@ final class LimitedLock {
    *     waited for
    * @param rowLocker returns the complete results for those candidates that it could lock. Each row
    *     ends with the columns of its candidate
+   * @param ownLockTest tests whether the transaction is known to have locked all the given rows
    */
   LimitedLock(
       long rowCount,
@@ -80,13 +79,16 @@ final class LimitedLock {
       boolean isSorted,
       LongFunction<CompletableFuture<RowBatch>> candidateReader,
       LongFunction<CompletableFuture<RowBatch>> unvalidatedReader,
-      Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
+      Function<RowBatch, CompletableFuture<List<Result>>> rowLocker,
+      Function<RowBatch, CompletableFuture<Boolean>> ownLockTest) {
+    this.rowCount = rowCount;
+    this.ownLockTest = ownLockTest;
     this.candidateReader = candidateReader;
     this.unvalidatedReader = unvalidatedReader;
     this.rowLocker = rowLocker;
     this.skipsLockedRows = skipsLockedRows;
     this.hasImmutableKeys = hasImmutableKeys;
-    maxPrecedingCount = isSorted ? rowCount : 0;
+    this.isSorted = isSorted;
     missingCount = rowCount;
     prefixLength = Math.min(rowCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
   }
@@ -98,7 +100,7 @@ final class LimitedLock {
 
   private void runNextRound() {
     boolean needsRead = pendingCandidates.rowCount() == 0;
-    if ((missingCount <= 0 && precedingCount == 0) || (needsRead && !mayHaveMoreCandidates)) {
+    if (missingCount <= 0 || (needsRead && !mayHaveMoreCandidates)) {
       completion.complete(lockedResults);
       return;
     }
@@ -114,25 +116,22 @@ final class LimitedLock {
   }
 
   private CompletableFuture<Void> readCandidates() {
-    return candidateReader
-        .apply(prefixLength)
-        .thenAccept(
-            rows -> {
-              var unseen = new RowBatchBuilder();
-              listCandidates(rows).stream()
-                  .filter(seenCandidates::add)
-                  .forEach(row -> unseen.appendRow(rows.data(), row.position()));
-              pendingCandidates = unseen.build();
-              candidateBuckets = candidateBuckets.union(BucketSet.of(listBuckets(rows)));
-              mayHaveMoreCandidates = rows.rowCount() == prefixLength;
-              prefixLength *= mayHaveMoreCandidates ? PREFIX_GROWTH_FACTOR : 1;
-            });
+    return candidateReader.apply(prefixLength).thenAccept(this::adoptCandidates);
+  }
+
+  private void adoptCandidates(RowBatch rows) {
+    List<ByteBuffer> found = listCandidates(rows);
+    pendingCandidates = encodeCandidates(found.stream().filter(seenCandidates::add).toList());
+    mayHaveMoreCandidates = rows.rowCount() == prefixLength;
+    prefixLength *= mayHaveMoreCandidates ? PREFIX_GROWTH_FACTOR : 1;
+    if (isSorted && !skipsLockedRows) {
+      // New rows can displace locked ones, which the merge then leaves out.
+      missingCount = rowCount - found.stream().limit(rowCount).filter(lockedKeys::contains).count();
+    }
   }
 
   private CompletableFuture<Void> lockCandidates() {
-    int count =
-        (int) Math.min(Math.max(missingCount, precedingCount), pendingCandidates.rowCount());
-    precedingCount = 0;
+    int count = (int) Math.min(missingCount, pendingCandidates.rowCount());
     RowBatch candidates = pendingCandidates.sliceRows(0, count);
     pendingCandidates = pendingCandidates.sliceRows(count, pendingCandidates.rowCount());
     return rowLocker
@@ -145,72 +144,109 @@ final class LimitedLock {
                   .forEach(lockedResults::add);
               missingCount -= lockedCount;
               mayHaveMoreCandidates |= lockedCount < count && skipsLockedRows;
-              if (lockedCount == count || skipsLockedRows || hasImmutableKeys) {
+              if (missingCount <= 0 || skipsLockedRows) {
                 return CompletableFuture.allOf();
               }
-              forgetMissingKeys(candidates, results);
-              return addChangedKeys();
+              List<ByteBuffer> missingKeys = recordLockedKeys(candidates, results);
+              return lockedCount >= count || hasImmutableKeys
+                  ? CompletableFuture.allOf()
+                  : followChangedKeys(missingKeys);
             });
   }
 
-  /** Lets a later read admit another row that has taken the key of a missing candidate. */
-  private void forgetMissingKeys(RowBatch candidates, List<Result> results) {
+  /** Returns the missing candidates, and lets a later read admit rows that have their keys. */
+  private List<ByteBuffer> recordLockedKeys(RowBatch candidates, List<Result> results) {
     int keyCount = candidates.decodeRows().getFirst().length;
     List<byte[][]> keys =
         results.stream()
             .flatMap(result -> result.rows().decodeRows().stream())
             .map(row -> Arrays.copyOfRange(row, row.length - keyCount, row.length))
             .toList();
-    Set<ByteBuffer> lockedKeys = Set.copyOf(listCandidates(RowBatch.encodeRows(keys)));
+    lockedKeys.addAll(listCandidates(RowBatch.encodeRows(keys)));
     // An equal key can have other bytes than its candidate, as 1.0 and 1.00 do.
     seenCandidates.addAll(lockedKeys);
-    listCandidates(candidates).stream()
-        .filter(key -> !lockedKeys.contains(key))
+    List<ByteBuffer> missingKeys =
+        listCandidates(candidates).stream().filter(key -> !lockedKeys.contains(key)).toList();
+    missingKeys.stream()
         .filter(key -> missCounts.merge(key, 1, Integer::sum) < MAX_MISS_COUNT)
         .forEach(seenCandidates::remove);
+    return missingKeys;
   }
 
-  /**
-   * A missing or pending row may still match under a new key. The new rows of the buckets without a
-   * candidate were committed after the statement began, so they stay out.
-   */
-  private CompletableFuture<Void> addChangedKeys() {
-    Set<ByteBuffer> pending = Set.copyOf(listCandidates(pendingCandidates));
+  /** Lists the current keys, to find out whether a missing or pending row can have a new one. */
+  private CompletableFuture<Void> followChangedKeys(List<ByteBuffer> missingKeys) {
     long length =
         seenCandidates.size() + Math.min(missingCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
     return unvalidatedReader
         .apply(length)
-        .thenAccept(
+        .thenCompose(
             rows -> {
               List<ByteBuffer> found = listCandidates(rows);
-              int[] foundBuckets = listBuckets(rows);
-              seenCandidates.removeAll(pending);
-              var kept = new RowBatchBuilder();
-              int leadingCount = 0;
-              boolean hasPassedPending = false;
-              for (int index = 0; index < found.size(); index++) {
-                ByteBuffer row = found.get(index);
-                if (seenCandidates.contains(row)) {
-                  precedingCount = (int) Math.min(leadingCount, maxPrecedingCount);
-                } else if ((pending.contains(row)
-                        || candidateBuckets.contains(foundBuckets[index])
-                            && isInKnownRange(found, index, pending))
-                    && seenCandidates.add(row)) {
-                  kept.appendRow(rows.data(), row.position());
-                  hasPassedPending |= pending.contains(row);
-                  leadingCount += hasPassedPending ? 0 : 1;
-                }
-              }
-              pendingCandidates = kept.build();
-              mayHaveMoreCandidates |= rows.rowCount() == length;
+              List<ByteBuffer> pending = listCandidates(pendingCandidates);
+              List<ByteBuffer> kept = pending.stream().filter(Set.copyOf(found)::contains).toList();
+              List<ByteBuffer> newKeys = findNewKeys(found, missingKeys, pending, kept);
+              // Rows that exchange their keys also change the order.
+              boolean hasNewOrder =
+                  isSorted
+                      && !kept.equals(found.stream().filter(Set.copyOf(kept)::contains).toList());
+              // PostgreSQL has locked the newest version of each row that it has waited for.
+              CompletableFuture<Boolean> areSameRows =
+                  hasNewOrder || newKeys.size() > missingKeys.size()
+                      ? completedFuture(false)
+                      : newKeys.isEmpty()
+                          ? completedFuture(true)
+                          : ownLockTest.apply(encodeCandidates(newKeys));
               prefixLength = Math.max(prefixLength, length);
+              return areSameRows.thenCompose(
+                  keepsSnapshot -> {
+                    pending.forEach(seenCandidates::remove);
+                    if (!keepsSnapshot) {
+                      return readCandidates();
+                    }
+                    List<ByteBuffer> next = Stream.concat(newKeys.stream(), kept.stream()).toList();
+                    seenCandidates.addAll(next);
+                    pendingCandidates = encodeCandidates(next);
+                    mayHaveMoreCandidates |= rows.rowCount() == length;
+                    return CompletableFuture.allOf();
+                  });
             });
   }
 
-  /** After the last pending candidate, older rows of other buckets may be unknown too. */
-  private boolean isInKnownRange(List<ByteBuffer> found, int index, Set<ByteBuffer> pending) {
-    return !mayHaveMoreCandidates
-        || found.subList(index, found.size()).stream().anyMatch(pending::contains);
+  /**
+   * Returns the unknown keys in the buckets that have lost a candidate. A row never leaves its
+   * bucket, so any other one has begun to match after the snapshot.
+   */
+  private List<ByteBuffer> findNewKeys(
+      List<ByteBuffer> found,
+      List<ByteBuffer> missingKeys,
+      List<ByteBuffer> pending,
+      List<ByteBuffer> kept) {
+    Set<ByteBuffer> keptKeys = Set.copyOf(kept);
+    Set<Integer> buckets =
+        Stream.concat(missingKeys.stream(), pending.stream().filter(key -> !keptKeys.contains(key)))
+            .map(LimitedLock::getBucket)
+            .collect(toSet());
+    // After the last pending candidate, older rows may be unknown too.
+    int knownCount =
+        !mayHaveMoreCandidates
+            ? found.size()
+            : IntStream.range(0, found.size())
+                .filter(index -> keptKeys.contains(found.get(index)))
+                .max()
+                .orElse(0);
+    return found.subList(0, knownCount).stream()
+        .filter(key -> !seenCandidates.contains(key) && buckets.contains(getBucket(key)))
+        .toList();
+  }
+
+  private static int getBucket(ByteBuffer candidate) {
+    return listBuckets(encodeCandidates(List.of(candidate)))[0];
+  }
+
+  private static RowBatch encodeCandidates(List<ByteBuffer> candidates) {
+    var rows = new RowBatchBuilder();
+    candidates.forEach(row -> rows.appendRow(row.array(), row.arrayOffset() + row.position()));
+    return rows.build();
   }
 
   static int[] listBuckets(RowBatch candidates) {

@@ -1,15 +1,23 @@
 package io.kiloshard.proxy.engine;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.merge.RowRange;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.LockCalls;
 import io.kiloshard.sql.plan.MergeSortNode;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Runs a {@link LockRowsNode}. */
 record LockRowsOperator(
@@ -21,6 +29,11 @@ record LockRowsOperator(
     boolean hasImmutableKeys,
     IntermediateMemory memory)
     implements Operator {
+  private static final String FIND_OWN_TRANSACTION =
+      """
+      SELECT FROM pg_catalog.pg_locks
+       WHERE pid = pg_catalog.pg_backend_pid() AND transactionid::pg_catalog.text = $1""";
+
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     RowRange requested = locker.resolveRange(range, parameters);
@@ -44,7 +57,8 @@ record LockRowsOperator(
                             SubstatementContext.createContext(
                                 context, results.getContext().getGateway().withoutValidation()),
                             count),
-                    batch -> lockCandidates(results, batch))
+                    batch -> lockCandidates(results, batch),
+                    batch -> hasLockedRows(results, batch))
                 .lockRows()
                 .thenCompose(locked -> locker.mergeResults(locked, rows)));
   }
@@ -71,16 +85,58 @@ record LockRowsOperator(
         .thenApply(Result::rows);
   }
 
-  private CompletableFuture<List<Result>> lockCandidates(
-      IntermediateResults results, RowBatch rows) {
+  /** Completes with false if it cannot tell, as for a join or without access to xmax. */
+  private CompletableFuture<Boolean> hasLockedRows(IntermediateResults results, RowBatch rows) {
+    ShardGateway gateway = results.getContext().getGateway().withoutValidation();
+    return Futures.mapConcurrently(
+            IntStream.range(0, rows.rowCount()).boxed().toList(),
+            index -> {
+              RowBatch row = rows.sliceRows(index, index + 1);
+              return hasLockedRow(
+                  gateway,
+                  LimitedLock.listBuckets(row)[0],
+                  locker.createCall(bindCandidates(results, row)));
+            })
+        .thenApply(answers -> !answers.contains(false));
+  }
+
+  private static CompletableFuture<Boolean> hasLockedRow(
+      ShardGateway gateway, int bucket, ShardCall rowQuery) {
+    ShardCall call = LockCalls.createXmaxCall(rowQuery, gateway.getCatalog());
+    if (call == null) {
+      return completedFuture(false);
+    }
+    // An error must not abort the transaction, which may also hold a lock on the table.
+    ShardGateway background =
+        gateway.createBackgroundGateway().withSettings(Map.of("lock_timeout", "1"));
+    return Futures.callSafely(() -> background.execute(bucket, call))
+        .thenApply(result -> result.rows().decodeRows())
+        .exceptionally(_ -> List.of())
+        .thenCompose(
+            versions ->
+                versions.size() != 1
+                    ? completedFuture(false)
+                    : gateway
+                        .execute(
+                            bucket,
+                            ShardCall.ofCatalogRead(
+                                FIND_OWN_TRANSACTION, new String(versions.getFirst()[0], US_ASCII)))
+                        .thenApply(result -> result.rows().rowCount() > 0));
+  }
+
+  private Parameters bindCandidates(IntermediateResults results, RowBatch rows) {
     var arrays = new ColumnArrays(candidates.node().columns());
     arrays.appendRows(rows);
+    return candidates.bindRows(results.getParameters(), arrays);
+  }
 
+  private CompletableFuture<List<Result>> lockCandidates(
+      IntermediateResults results, RowBatch rows) {
     return locker
         .readShards(
             results.getContext(),
             BucketSet.of(LimitedLock.listBuckets(rows)),
-            candidates.bindRows(results.getParameters(), arrays),
+            bindCandidates(results, rows),
             candidates.getResultFormats())
         .thenCompose(parts -> Futures.mapConcurrently(parts, results::holdRows));
   }

@@ -128,6 +128,11 @@ final class ScatterOperator implements CursorOperator {
         context.getGateway(), buckets, query.selectArguments(parameters), trailingFormats);
   }
 
+  /** Returns the shards' query without its order, limit and locking clause. */
+  ShardCall createCall(Parameters parameters) {
+    return new ShardCall(query.statement(), query.selectArguments(parameters));
+  }
+
   CompletableFuture<Result> mergeResults(List<Result> results, RowRange rows) {
     return merger.mergeResults(results, rows);
   }

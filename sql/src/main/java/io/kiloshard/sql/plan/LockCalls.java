@@ -10,10 +10,13 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.analysis.LockQueries;
+import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Parser;
 import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Token;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +50,23 @@ public final class LockCalls {
                 ? LockQueries.formatChecksumQuery(sql, write)
                 : null,
         ShardStatement.Access.READ);
+  }
+
+  /** Returns the read of xmax for each row of the query {@code call}, or null if there is none. */
+  public static @Nullable ShardCall createXmaxCall(ShardCall call, Catalog catalog) {
+    return deriveCall(call, catalog, LockCalls::formatXmaxQuery, ShardStatement.Access.READ);
+  }
+
+  private static @Nullable String formatXmaxQuery(String sql) {
+    if (!(Parser.parseStatement(sql) instanceof Query query
+        && query.with().isEmpty()
+        && query.body() instanceof QueryBody.Select select
+        && select.from().size() == 1
+        && select.from().getFirst() instanceof FromItem.TableReference table)) {
+      return null;
+    }
+    String input = new Span(table.span().start(), select.span().end()).getText(sql);
+    return LockQueries.callsVolatileFunction(input) ? null : "SELECT xmax FROM " + input;
   }
 
   /** A name that precedes a dot qualifies a column, and any other may be a table reference. */

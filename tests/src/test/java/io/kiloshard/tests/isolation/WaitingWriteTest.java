@@ -677,6 +677,31 @@ class WaitingWriteTest {
     assertThat(freeCount).hasValue(26);
   }
 
+  /**
+   * The holder deletes the first candidate, and inserts two rows, one of them with its shard key.
+   * The first snapshot gives priority 3, and a later one priority 0.
+   */
+  @Test
+  void limitedLockMixesNoSnapshots() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int, line int, priority int, PRIMARY KEY (id, line)) WITH (shard_key = 'id')",
+        "INSERT INTO jobs VALUES (%d, 1, 2), (%d, 1, 3)".formatted(bank.getKey(0), bank.getKey(1)),
+        "BEGIN",
+        "DELETE FROM jobs WHERE priority = 2",
+        "INSERT INTO jobs VALUES (%d, 2, 1), (%d, 1, 0)".formatted(bank.getKey(0), bank.getKey(2)));
+    Future<?> query =
+        startWaiter(
+            connection ->
+                assertThat(
+                        queryLong(
+                            connection,
+                            "SELECT priority FROM jobs ORDER BY priority LIMIT 1 FOR UPDATE"))
+                    .isIn(0L, 3L));
+    executeSql(holder, "COMMIT");
+    query.get();
+  }
+
   /** The row of priority 2 matches throughout. */
   @Test
   void limitedLockSkipsNoRenumberedRowForALaterMatch() throws Exception {
