@@ -40,10 +40,15 @@ uses a backend of its own as before. The deadlock detector finds the holders on 
 Moving a lock to the shared backend after a wait was rejected, because the next waiter would get it in between. Prepared transactions would outlive a restart.
 
 - **Test.** `LostAdvisoryLockTest`.
-- **Limit.** 1,600 locks by default. Waiting requests, and locks that were granted after a wait, still share 46 backends.
+- **Limit.** 1,600 locks by default.
 
-A request beyond those got `53300` after 5 s. The proxy now repeats it for as long as `pg_locks` shows a conflicting holder (`LostAdvisoryLockTest.moreRequestsThanBackendsCanWait`).
-At first it did so for any session, and a model tester got a deadlock that never ended, since such a request has no edge to the holder. A session that holds a lock, a snapshot or a cursor therefore still gets
-`53300` (`deadlockEndsWhileOtherRequestsUseAllBackends`; `deadlockIsDetectedWhileOtherRequestsUseAllBackends` is expected to fail).
+A request that had to wait needed one of 46 backends, and got `53300` after 5 s. `pg_try_advisory_lock` needed one to return false. The first fix repeated the request in the proxy. A model tester then got a deadlock that never ended,
+since such a request has no edge to the holder, so it was limited to sessions without another lock or a `lock_timeout`.
 
-Each holder's check was an exchange of its own on the shared backend. A model tester measured 3.3 s for them, against the lease of 3.5 s. The checks that wait together now share one exchange.
+Such requests now wait in the agent's `SessionLockQueue`. They move to a free backend in arrival order, and until then the first one for each key is tried on the shared backend every 20 ms. The deadlock detector has their edges, and `lock_timeout` applies.
+The shared backend also answers every `pg_try_advisory_lock`, and stays leased while any request waits.
+
+- **Tests.** `LostAdvisoryLockTest.moreRequestsThanBackendsCanWait`, `deadlockIsDetectedWhileOtherRequestsUseAllBackends` and `requestsNeedNoBackendWhileOtherRequestsUseAll`.
+- **Cost.** Such a request gets a released lock up to 20 ms late.
+
+Each holder's check was an exchange of its own on the shared backend. A model tester measured 3.3 s for them, against the lease of 3.5 s. The checks that wait together now share one exchange (`SessionLockTest.checksThatWaitTogetherShareAnExchange`).

@@ -26,10 +26,19 @@ and `clients/ordered_locks_deadlock`. The tests are in `InterleavingTest`.
 - DDL and LOCK in a transaction block run in a savepoint. LOCK takes one more round trip, and the newly draining statements two.
 - Upserts and sorted locks take a round trip for each shard, so a bulk upsert no longer uses its shards in parallel. This was not timed.
 
-## What remains
+## Row locks of several calls
 
-A client that locks rows one by one in key order can deadlock with a statement that locks them in shard order. `sortedQueryLocksInKeyOrder` is expected to fail.
-Repeating that statement, as for DDL, would replace a retryable error by [a later snapshot](bug-write-changes-later-rows.md). Key order for queries alone would make them deadlock with upserts, which cannot return to a shard in a second statement.
+A statement locks rows on its shards at once, or in shard order. Two identical multi-shard UPDATEs therefore deadlocked in about 1% of their runs, and so did a sorted query or an upsert beside a client that locks those rows one by one.
 
-LOCK under REPEATABLE READ was at first not repeated, on the assumption that a savepoint cannot precede the snapshot. Only an open one cannot. The tests are `tableLockUnderRepeatableReadWaitsForAnOpenTransaction` and,
+`StatementRetry` now undoes and repeats a victim that has sent several writing or locking calls, with the limits above, and agents prefer a validated write as the victim. The next attempt first locks its rows on one shard after another. Without that, eight clients
+with the same UPDATE still had 6 errors in 23 statements. The statement then [acts as if sent later](bug-write-changes-later-rows.md#statements-that-act-as-if-sent-after-their-wait).
+The tests are `sortedQueryLocksInKeyOrder` and `WaitingWriteTest.writeOfSeveralShardsRunsAgainAfterADeadlock`.
+
+**Cost.** Each cycle still lasts until its detection, so those eight clients finish under three statements a second. A real cycle through an earlier lock is reported after a second detection.
+
+**What remains.** In a transaction block, an INSERT has no savepoint, and cannot be repeated; nor can a statement under REPEATABLE READ. If the victim is the client that locks one by one, it gets `40P01`.
+
+## LOCK under REPEATABLE READ
+
+It was at first not repeated, on the assumption that a savepoint cannot precede the snapshot. Only an open one cannot. The tests are `tableLockUnderRepeatableReadWaitsForAnOpenTransaction` and,
 for the longer drain, `schemaChangePassesSteadyLongTransactions`.

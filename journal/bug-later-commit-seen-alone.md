@@ -46,18 +46,28 @@ Any other query of all buckets of a table with steady writes now reads a cut, su
 - **`holdsAllCommits` for every cut.** A held cut then waits for the commits in progress, including those that another cut holds, so two cuts could wait for each other. `ordersAllCommits` waits for none.
 - **A test with readers beside a fast writer** passed without the fix for 15 of 16 queries. The tests instead stop the query on one shard, at a lock that the writes do not need.
 - **Holding commits for as long as the statement needs.** A model tester found that a slow UPDATE beside steady INSERTs then never ended, and that the INSERTs got `53300`. A hold for the order alone now ends after 250 ms,
-  and a slower statement of several steps runs again without the check: `InterleavingTest.writeAfterASlowReadEndsBesideSteadyInserts`.
+  and a slower statement of several steps ran again without the check: `InterleavingTest.writeAfterASlowReadEndsBesideSteadyInserts`.
 
-## A slow query after a write
+## Slow statements that write, or follow a write
 
-A transaction cannot import a snapshot on a shard where it has written, so its cut held commits there, and the check was dropped after 250 ms. If no call of such a query reads a table that the transaction has written
-on the call's shard, the next attempt now reads exported snapshots on all shards, outside the transaction. It holds no commit, so it also ends a query of over 5 s, which got `40001`.
-The test is `InterleavingTest.slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne`.
+Neither a write nor a read of the transaction's own rows can import a snapshot. Their cut held commits, so the order check was dropped in three cases.
 
-## Limits
+| Case | Fix |
+|---|---|
+| The steps take over 250 ms | `AnchoredReads` holds no commit between steps. The first step on a table that had commits in an earlier attempt takes a cut, which is exported if that step can read it. Each step that cannot use the cut must have had no commit on its rows since the attempt began |
+| An UPDATE or DELETE among those steps has had such a commit | `TargetRowCheck` compares the row versions that it selects in the exported cut and after the write. Its rows stay locked, so equal sets show that it changed exactly the cut's rows |
+| Both fail | The cut holds commits for the whole statement, as it does against a partly visible transaction. A statement of over 5 s tries the other two again, and ends with `40001` |
+| A single step takes its snapshot after the agent's 250 ms, as behind a table lock | The agent reports the commits that it has let pass, and the proxy repeats the step |
+| An attempt gave up its cut to wait for a row | Its later steps are checked like any other |
 
-- A write cannot import a snapshot, so a statement that reads for over 250 ms and then writes could be exact only by holding all commits on its tables for that long.
-  The same holds for a read of the transaction's own writes, which no exported snapshot shows. Rejecting such attempts instead fails every one on busy tables.
-  `InterleavingTest.slowReadOfAWrittenTableSeesNoLaterCommitWithoutTheEarlierOne` is expected to fail.
-- Two commits that overlap in time have no order, so two readers can each see a different one alone. REPEATABLE READ has the same limit.
-- After a repeated statement has given up its cut to wait for a row, its later steps are not checked for order. Each further attempt could wait again, and end with `40001`.
+**Tests.** In `InterleavingTest`: `slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne`, `slowReadOfAWrittenTableSeesNoLaterCommitWithoutTheEarlierOne` and `repeatedWriteBehindATableLockSeesCommitsInOrder`.
+`WriteStepIsolationTest.slowStatementSeesSteadyCommitsInOrder` reaches the hold.
+
+**Cost.** Such a statement runs up to five times instead of twice. If commits keep changing the rows of two of its steps, the writers of its tables wait for one attempt, for up to 5 s. Beyond that it gets `40001` where it had an unchecked result.
+A row check scans the write's rows twice more.
+
+**Rejected.** Holding commits at once, which would stop all orders for `UPDATE totals SET n = (SELECT count(*) FROM orders)`. Comparing row counts instead of versions, which an insert and a delete keep equal.
+
+## Limit
+
+Two commits that overlap in time have no order, so two readers can each see a different one alone. REPEATABLE READ has the same limit.

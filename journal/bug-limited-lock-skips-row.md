@@ -20,3 +20,13 @@ evaluate the select list twice, and locking one at a time costs a round trip for
 The new keys before a locked row are now locked too, up to the limit, and the merge applies the limit. The result is then that of [a later snapshot](bug-write-changes-later-rows.md), and the displaced row stays locked.
 The test is `WaitingWriteTest.limitedLockSkipsNoRenumberedRowForALaterMatch`.
 At first every candidate before a locked row was locked. A model tester got 29 locks for LIMIT 3 when that row had moved to the end, or the query had no order (`limitedLockLocksNoSpareCandidate`).
+
+**Two snapshots in one result.** The query admitted a new key in any candidate's bucket, but no new row elsewhere. After a DELETE and two INSERTs it returned the second new row and skipped the first, which no snapshot gives.
+`LimitedLock` now keeps its first snapshot only if the remaining candidates have their order, and each new key in a bucket that has lost a candidate belongs to a row that it has locked by waiting (`xmax`). Otherwise it takes all rows from a new, validated read,
+and so [acts as if sent later](bug-write-changes-later-rows.md#statements-that-act-as-if-sent-after-their-wait). That is also the fallback for a join, a shared lock or a role that may not read `xmax`. The test is `WaitingWriteTest.limitedLockMixesNoSnapshots`,
+and `limited_lock_stress` had no gap.
+
+**Not built.** A portal that locks each candidate under the first snapshot. PostgreSQL checks an index condition again on the row's newest version, so the lock could use only the shard key, and would scan all its rows for each missing candidate.
+
+**What remains.** A subquery that the statement ran before its candidates keeps the first snapshot. A row that gets a new key and also sorts behind all 32 spare candidates is dropped, while the first snapshot is kept.
+`limitedLockReturnsNoLaterRowOfTheSameShardKey` shows the later snapshot, and is expected to fail.

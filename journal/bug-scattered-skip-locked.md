@@ -12,4 +12,4 @@ A repeated attempt also first locked the rows of the rejected one, which another
 
 **Cost.** Such a query now waits for all fences in its buckets, as one on a single shard does.
 
-**Test.** The scatter of `IsolationTest.fetchSkipsNoRowOfATransactionThatHasReleasedAnotherRow`. The case had 8 timeouts in 811 statements, and has none in 2,138. Three shorter workloads passed without the fix, so the wait itself has no test.
+**Test.** The scatter of `IsolationTest.fetchSkipsNoRowOfATransactionThatHasReleasedAnotherRow`. The case had 8 timeouts in 811 statements, and has none in 2,138. `WaitingWriteTest.repeatedJobClaimWaitsForNoOtherWorker` has the wait itself.

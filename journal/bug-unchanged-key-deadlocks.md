@@ -21,7 +21,7 @@ to its newest version with `currtid2`. If that version has the key, every rival'
 
 **Cost.** Two index lookups for each claim, and two more reads if it is locked. REPEATABLE READ always makes those reads, and an unchanged key then adds no shard to its commit.
 
-**Limits.** These still lock a row before its claim, and so can get `40P01` beside an INSERT of the same key: an UPDATE to a new value, and an INSERT or upsert of a key whose row the transaction has already written
-(`WaitingWriteTest.upsertOfAnUpdatedRowPassesAWaitingUpsert`, expected to fail).
+**Limits.** These still lock a row before its claim, and so can get `40P01` beside an INSERT of the same key: an UPDATE to a new value, and an INSERT or upsert of a key whose row the transaction has already written.
+An autocommit victim is [repeated](bug-deadlocks-without-cycle.md#row-locks-of-several-calls) (`WaitingWriteTest.upsertOfAnUpdatedRowPassesAWaitingUpsert`). One in a transaction block is not (`upsertOfAnUpdatedRowPassesAnUpsertInATransaction`, expected to fail).
 
 **Tests.** `WaitingWriteTest.assignmentOfAnUnchangedGlobalKeyPassesAWaitingUpsert` and `globalKeyThatChangesItsRowBesideAWaitingInsertStaysUnique`.

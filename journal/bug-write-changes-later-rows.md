@@ -37,9 +37,28 @@ has committed, PostgreSQL can prune the old version, and a renumbered row then l
 **Cost.** One more request for a validated write that runs over 5 ms, and a query of a backend's state before a commit beside such a write. Up to 16 more backends wait for rows.
 The request travels with an empty `TakeCut`, which an agent of 593509b0 refuses. None of this was timed.
 
-**What remains.** A statement that waits in the agent has no backend, and so no snapshot yet: in the queue of a row that it names by a unique key, beyond those 16, for a backend, or for escrow reservations.
-No fix exists without a backend for each waiter, which [filled the pools](hot-rows.md). `WaitingWriteTest.queuedWriteByUniqueKeyKeepsAReinsertedRow` is expected to fail.
-`LIMIT … FOR UPDATE` cannot tell a candidate's new key from a later row in its bucket, so `limitedLockReturnsNoLaterRowOfTheSameShardKey` is expected to fail. It also reads again once its 32 spare candidates are gone.
+## Statements that act as if sent after their wait
+
+A statement that waits in the agent has no backend, and so no snapshot yet: in the queue of a row that it names by a unique key, beyond those 16, for a backend, or for escrow reservations.
+A backend for each waiter [filled the pools](hot-rows.md). A statement that is repeated after a wait takes new snapshots too.
+
+**One PostgreSQL can give the same rows.** It takes a READ COMMITTED snapshot at some time between the statement's arrival and its reply, and promises no earlier one. Take the execution in which the backend is not scheduled until the last attempt begins.
+
+1. Before that attempt, the statement has changed no row: a waiter has not run, and a rejected attempt is undone.
+2. The last attempt is validated by itself, so its steps see one state, which has every commit that was acknowledged before the statement was sent.
+3. `now()` and `statement_timestamp()` give the arrival in both executions. The undone attempts leave only gaps in sequences.
+
+So the result and the committed rows are those of that execution. The two differ only in the locks that the statement holds before its last attempt.
+
+| The statement | Its earlier locks | Can a client tell? |
+|---|---|---|
+| Has one call, and waits in the agent | None | No. `WaitingWriteTest.queuedWriteByUniqueKeyActsAsOneLaterStatement` |
+| Has several calls, of which one waits, and is then repeated | Those of the other calls | Yes, by NOWAIT, SKIP LOCKED or a wait of its own. Such a lock proves in PostgreSQL that the snapshot is older. `WriteStepIsolationTest.writeAfterWaitingStepKeepsALaterRow` is expected to fail |
+
+**Not built for the second case.** The later write would have to run on the first snapshot. That needs an exported snapshot before every statement with two writes, and a write that is restricted to its row versions and their successors.
+A condition on `ctid` does not follow a row that is updated during the write. Returning `40001` instead would fail every such statement that waits for a row.
+
+`LIMIT … FOR UPDATE` [continues with a later snapshot](bug-limited-lock-skips-row.md) if it cannot tell a candidate's new key from a new row, or once its 32 spare candidates are gone. The same argument holds for it.
 
 **Tests.** `WaitingWriteTest`, `InterleavingTest.waitingDeleteSeesNoLaterSnapshot` and `queuedDeleteKeepsALaterRow`. `LocateRowsTest.updatesAllMatchingRowsOfTransactionThatCommitsBeforeItsWrite` asserted the bug, with a row lock.
 It now delays the write's snapshot with a table lock.

@@ -177,6 +177,9 @@ final class ReadValidator {
   /** Set for an attempt that is too slow for a cut that holds commits between its rounds. */
   private @Nullable AnchoredReads anchoredReads;
 
+  /** Set after a deadlock. The {@link WriteLocks} are taken on one shard after another. */
+  boolean locksRowsFirst;
+
   /** The tables of the calls that validation has rejected. */
   TableSet conflictTables = TableSet.EMPTY;
 
@@ -566,6 +569,7 @@ final class ReadValidator {
     if (firstStatement != null
         && plan != null
         && heldShardIds.isEmpty()
+        && !locksRowsFirst
         && !(isAnchored() && needsTransaction)) {
       CutHints.of(client)
           .recordPlan(
@@ -767,7 +771,7 @@ final class ReadValidator {
             isBrief ? current.briefHoldMillis() : current.holdMillis(),
             isBrief);
     CompletableFuture<Void> locked = CompletableFuture.allOf();
-    if (current.heldWriteMillis() > 0 && earlierWriteLocks != null && transaction != null) {
+    if ((current.heldWriteMillis() > 0 || locksRowsFirst) && earlierWriteLocks != null && transaction != null) {
       createSavepoint(transaction);
       locked = earlierWriteLocks.lockRows(session, transaction).thenRun(this::restartValidation);
     }

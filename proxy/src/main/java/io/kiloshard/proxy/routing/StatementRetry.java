@@ -60,6 +60,7 @@ final class StatementRetry<T> {
     }
     previousReads = statement.reads;
     statement.reads.enableRepetition();
+    statement.reads.locksRowsFirst = deadlockCount > 0;
     if (isAnchored) {
       statement.reads.anchorReads(
           statement.reads.needsTransaction && !busyTables.isEmpty() ? busyTables : TableSet.ALL,
@@ -88,9 +89,8 @@ final class StatementRetry<T> {
         && statement.canRepeatAfterDeadlock()
         && ++deadlockCount < maxDeadlockCount
         && attemptCount < MAX_ATTEMPT_COUNT) {
-      // The wait for the deadlock's detection says nothing about the cut that the statement needs.
       isAnchored = false;
-      return repeatAttempt(statement, error, null);
+      return repeatAttempt(statement, error, reads.describeReads(ownTables));
     }
     if (!(error instanceof ReadConflictException) || attemptCount == MAX_ATTEMPT_COUNT) {
       reads.releaseCut();

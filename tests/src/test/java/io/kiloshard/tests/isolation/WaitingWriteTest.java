@@ -614,11 +614,11 @@ class WaitingWriteTest {
     try (Connection worker = bank.openConnection(1);
         Connection rival = bank.openConnection(0)) {
       // Planning would wait for the table lock.
-      executeSql(worker, "BEGIN", claim, "ROLLBACK");
+      executeSql(worker, "PREPARE claim AS " + claim, "BEGIN", "EXECUTE claim", "ROLLBACK");
       executeSql(holder, "BEGIN", "LOCK accounts IN SHARE MODE");
       var outcome =
           CompletableFuture.supplyAsync(
-              () -> tryExecuteSql(worker, claim), Thread::startVirtualThread);
+              () -> tryExecuteSql(worker, "EXECUTE claim"), Thread::startVirtualThread);
       Polling.waitUntil("the last step waits", cluster::hasLockWaiter);
       var rivalLock =
           CompletableFuture.supplyAsync(

@@ -205,6 +205,16 @@ class WriteStepIsolationTest {
                       connection,
                       "WITH visit AS (UPDATE savings SET visits = 1 RETURNING id) DELETE FROM accounts WHERE id > (SELECT min(-id) FROM visit) AND visits = 7"));
       Polling.waitUntil("the statement waits", TestCluster.getShared()::hasLockWaiter);
+      // This lock proves that the statement has its snapshot, so no later start explains the result.
+      try (Connection observer = bank.openConnection(0)) {
+        Polling.waitUntil(
+            "the statement has locked a row of another shard",
+            () ->
+                Sql.tryExecuteSql(
+                        observer,
+                        "SELECT FROM savings WHERE id = %d FOR UPDATE NOWAIT".formatted(bank.getKey(1)))
+                    .equals("55P03"));
+      }
       executeSql(holder, "UPDATE accounts SET visits = 7 WHERE id = " + bank.getKey(1), "COMMIT");
       statement.get();
 
