@@ -192,7 +192,7 @@ public final class PendingStatement extends PendingRequest {
   }
 
   /** Whether the proxy compares the snapshot of this write or lock with those of other calls. */
-  boolean isValidatedWrite() {
+  public boolean isValidatedWrite() {
     // A pipeline's later statements must also see the commits that this one has waited for.
     ReadScope scope = request.readScope();
     return mayWrite() && scope != null && !scope.equals(ReadScope.ALL_COMMITS);

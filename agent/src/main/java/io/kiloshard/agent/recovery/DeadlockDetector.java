@@ -195,7 +195,8 @@ final class DeadlockDetector {
                 head.forBackend(),
                 head.blockers(),
                 true,
-                false));
+                false,
+                use.isValidatedWrite()));
       }
     }
     return queuedWaits;
@@ -227,7 +228,8 @@ final class DeadlockDetector {
                     /* forBackend= */ false,
                     convertToBlockers(holdersByKey.getOrDefault(request.key(), List.of())),
                     /* isInAgent= */ true,
-                    /* locksTable= */ false))
+                    /* locksTable= */ false,
+                    /* isValidatedWrite= */ false))
         .toList();
   }
 
@@ -305,7 +307,8 @@ final class DeadlockDetector {
         waiter.waitingForBackend(),
         convertToBlockers(blockers),
         waiter.waitingForBackend() || !waiter.blockerIds().isEmpty(),
-        locksTable);
+        locksTable,
+        waiter.isValidatedWrite());
   }
 
   private static Set<Blocker> convertToBlockers(Collection<BackendUse> uses) {

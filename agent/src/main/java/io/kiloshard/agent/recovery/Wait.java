@@ -13,6 +13,8 @@ import java.util.Set;
  *     lock, and so for all blockers
  * @param isInAgent whether the wait is invisible to PostgreSQL
  * @param locksTable whether it is DDL or LOCK TABLE, which its proxy repeats after a deadlock
+ * @param isValidatedWrite whether it is one of a statement's several calls. Its proxy can probably
+ *     repeat that statement
  */
 record Wait(
     int shardId,
@@ -22,7 +24,8 @@ record Wait(
     boolean forBackend,
     Set<Blocker> blockers,
     boolean isInAgent,
-    boolean locksTable) {
+    boolean locksTable,
+    boolean isValidatedWrite) {
   /** Creates a wait for a backend, or for a lock in PostgreSQL. */
   Wait(
       int shardId,
@@ -31,7 +34,7 @@ record Wait(
       boolean canAbort,
       boolean forBackend,
       Set<Blocker> blockers) {
-    this(shardId, waiter, sessionId, canAbort, forBackend, blockers, forBackend, false);
+    this(shardId, waiter, sessionId, canAbort, forBackend, blockers, forBackend, false, false);
   }
 
   /**

@@ -68,9 +68,13 @@ final class WaitGraph {
     return blocked.getOrDefault(id, List.of()).stream().anyMatch(Wait::locksTable);
   }
 
+  private boolean isValidatedWrite(TransactionId id) {
+    return blocked.getOrDefault(id, List.of()).stream().anyMatch(Wait::isValidatedWrite);
+  }
+
   /**
    * Returns a victim of each deadlock that no single PostgreSQL can detect: a statement that locks
-   * a table, or else the youngest transaction.
+   * a table, or else a validated write, or else the youngest transaction.
    */
   static Set<TransactionId> findVictims(Collection<Wait> waits) {
     var graph = new WaitGraph(waits);
@@ -82,6 +86,7 @@ final class WaitGraph {
               deadlock,
               Comparator.comparing(graph::canAbort)
                   .thenComparing(graph::locksTable)
+                  .thenComparing(graph::isValidatedWrite)
                   .thenComparing(Comparator.naturalOrder()));
       if (!graph.isVisibleToOneShard(deadlock)) {
         victims.add(victim);

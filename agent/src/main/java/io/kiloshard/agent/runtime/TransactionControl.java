@@ -23,6 +23,7 @@ public interface TransactionControl {
    * @param blockerIds the transactions whose reservations it waits for
    * @param advisoryKey the key of the session-level advisory lock that a shared backend holds for
    *     it
+   * @param isValidatedWrite whether its last statement is a write or lock that its proxy validates
    */
   record BackendUse(
       int pid,
@@ -35,7 +36,8 @@ public interface TransactionControl {
       long statementMillis,
       @Nullable TransactionId queueHeadId,
       Set<TransactionId> blockerIds,
-      @Nullable String advisoryKey) {}
+      @Nullable String advisoryKey,
+      boolean isValidatedWrite) {}
 
   /**
    * A prepared transaction. The age of an inherited one counts from the activation.

@@ -542,7 +542,8 @@ public final class Transaction extends TransactionPart {
             statementMillis,
             headId,
             blockerIds,
-            sharedLock == null ? null : sharedLock.key()));
+            sharedLock == null ? null : sharedLock.key(),
+            lastStatement != null && lastStatement.isValidatedWrite()));
   }
 
   /** Describes a transaction that waits in the agent, or has reservations and no backend. */

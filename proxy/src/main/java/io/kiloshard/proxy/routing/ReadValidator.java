@@ -771,7 +771,9 @@ final class ReadValidator {
             isBrief ? current.briefHoldMillis() : current.holdMillis(),
             isBrief);
     CompletableFuture<Void> locked = CompletableFuture.allOf();
-    if ((current.heldWriteMillis() > 0 || locksRowsFirst) && earlierWriteLocks != null && transaction != null) {
+    if ((current.heldWriteMillis() > 0 || locksRowsFirst)
+        && earlierWriteLocks != null
+        && transaction != null) {
       createSavepoint(transaction);
       locked = earlierWriteLocks.lockRows(session, transaction).thenRun(this::restartValidation);
     }

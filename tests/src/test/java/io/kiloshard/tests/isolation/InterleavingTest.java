@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed interleavings of sessions have the outcomes that they have in one PostgreSQL. */
 class InterleavingTest {
@@ -137,11 +137,26 @@ class InterleavingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-later-commit-seen-alone.md",
-      withExceptions = AssertionError.class)
   void slowReadOfAWrittenTableSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
     checkSlowStatementAfter("DELETE FROM savings WHERE balance < 0 AND id = " + firstKey);
+  }
+
+  /** Each attempt takes one shard's snapshot, and waits for a table's lock on the other. */
+  @Test
+  void repeatedWriteBehindATableLockSeesCommitsInOrder() throws Exception {
+    executeSql(
+        rival,
+        "PREPARE copy_balances AS UPDATE savings s SET visits = a.balance FROM accounts a WHERE a.id = s.id",
+        "EXECUTE copy_balances");
+    checkStatementBehindTwoLocks(
+        "accounts",
+        () -> {
+          executeSql(rival, "EXECUTE copy_balances");
+          return queryLong(
+              rival,
+              "SELECT max(visits) - min(visits) FROM savings WHERE id IN (%d, %d)"
+                  .formatted(firstKey, secondKey));
+        });
   }
 
   /** A query of over 5 s outlasts any cut that holds commits. */
@@ -160,19 +175,27 @@ class InterleavingTest {
                 .isZero());
   }
 
-  /** Two locks stop the second step of the first attempt, and that of the second. */
   private void checkSlowStatementAfter(String write) throws Exception {
     String query =
         "SELECT (SELECT balance FROM savings WHERE id = %d) - (SELECT a.balance FROM accounts a JOIN savings USING (id) WHERE id = %d)"
             .formatted(firstKey, secondKey);
-    String lock = "BEGIN; LOCK " + holder.getSchema() + ".savings";
     queryLong(rival, query);
     executeSql(rival, "BEGIN", write);
+    checkStatementBehindTwoLocks("savings", () -> queryLong(rival, query));
+  }
+
+  /**
+   * Two locks stop the first attempt on the second shard, and then the second attempt. During each,
+   * the first key's balance in {@code firstTable} rises, and then the second account's.
+   */
+  private void checkStatementBehindTwoLocks(String firstTable, Callable<Long> difference)
+      throws Exception {
+    String lock = "BEGIN; LOCK " + holder.getSchema() + ".savings";
     Thread.sleep(1000);
     try (Connection first = cluster.openShardConnection("shard-1");
         Connection second = cluster.openShardConnection("shard-1")) {
       executeSql(first, lock);
-      var read = new FutureTask<>(() -> queryLong(rival, query));
+      var read = new FutureTask<>(difference);
       Thread.startVirtualThread(read);
       Polling.waitUntil("the first attempt waits", cluster::hasLockWaiter);
       Thread.sleep(300);
@@ -188,7 +211,7 @@ class InterleavingTest {
       for (Connection shard : List.of(first, second)) {
         executeSql(
             holder,
-            Bank.formatUpdate("savings", firstKey, 1),
+            Bank.formatUpdate(firstTable, firstKey, 1),
             Bank.formatUpdate("accounts", secondKey, 1));
         executeSql(shard, "COMMIT");
         if (shard.equals(first)) {
@@ -208,9 +231,7 @@ class InterleavingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-slow-read-before-write-never-ends.md",
-      withExceptions = SQLException.class)
+  @Tag(TimeBounds.TAG)
   void writeAfterASlowReadOfItsOwnTableEndsBesideSteadyInserts() throws Exception {
     updateAfterASlowRead("accounts", 14);
   }
@@ -568,7 +589,6 @@ class InterleavingTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-deadlocks-without-cycle.md")
   void sortedQueryLocksInKeyOrder() throws Exception {
     executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
     executeSql(rival, "BEGIN");

@@ -205,14 +205,16 @@ class WriteStepIsolationTest {
                       connection,
                       "WITH visit AS (UPDATE savings SET visits = 1 RETURNING id) DELETE FROM accounts WHERE id > (SELECT min(-id) FROM visit) AND visits = 7"));
       Polling.waitUntil("the statement waits", TestCluster.getShared()::hasLockWaiter);
-      // This lock proves that the statement has its snapshot, so no later start explains the result.
+      // This lock proves that the statement has its snapshot, so no later start explains the
+      // result.
       try (Connection observer = bank.openConnection(0)) {
         Polling.waitUntil(
             "the statement has locked a row of another shard",
             () ->
                 Sql.tryExecuteSql(
                         observer,
-                        "SELECT FROM savings WHERE id = %d FOR UPDATE NOWAIT".formatted(bank.getKey(1)))
+                        "SELECT FROM savings WHERE id = %d FOR UPDATE NOWAIT"
+                            .formatted(bank.getKey(1)))
                     .equals("55P03"));
       }
       executeSql(holder, "UPDATE accounts SET visits = 7 WHERE id = " + bank.getKey(1), "COMMIT");
@@ -255,6 +257,23 @@ class WriteStepIsolationTest {
           assertThat(queryLong(connection, sql)).isNotNegative();
           executeSql(connection, "COMMIT");
         });
+  }
+
+  /** The first step lasts longer than a cut can hold commits. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-read-before-write-never-ends.md",
+      withExceptions = SQLException.class)
+  void writeAfterAVerySlowReadEndsWhileItsRowsChange() throws Exception {
+    bank.runBeside(
+        bank::transferBetweenAccounts,
+        1,
+        connection ->
+            executeSql(
+                connection,
+                "SET statement_timeout = '14s'",
+                "UPDATE accounts SET visits = (SELECT count(pg_sleep(5.2)) FROM accounts WHERE id = %d)"
+                    .formatted(bank.getKey(0))));
   }
 
   /** The lock query of a repeated DELETE needs the UPDATE privilege. */
