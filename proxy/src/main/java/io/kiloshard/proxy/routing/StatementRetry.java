@@ -2,6 +2,7 @@ package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.ReadPlan;
@@ -12,28 +13,36 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats a statement that the {@link ReadValidator} rejects, until it reads one state. */
+/**
+ * Repeats a statement that the {@link ReadValidator} rejects, until it reads one state, and one
+ * whose own order of row locks may have caused a deadlock.
+ */
 final class StatementRetry<T> {
   private static final int MAX_ATTEMPT_COUNT = 12;
 
   /** A statement this short first tries the current state again, which is cheaper than a cut. */
   private static final long SHORT_STATEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The order of commits alone justifies no longer hold. */
+  /** The order of commits justifies a longer hold only after {@link AnchoredReads} has failed. */
   private static final long MAX_ORDER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final SessionGateway session;
   private final Supplier<CompletableFuture<T>> attempt;
   private final TableSet ownTables;
+  private final int maxDeadlockCount;
   private int attemptCount;
-  private boolean checksOrder = true;
-  private boolean bypassesTransaction;
+  private int deadlockCount;
+  private TableSet busyTables = TableSet.EMPTY;
+  private boolean isAnchored;
+  private boolean hasAnchorFailed;
+  private boolean alwaysExportsCut;
   private boolean mayNeedCutOnlyForOrder;
   private @Nullable ReadValidator previousReads;
 
   private StatementRetry(SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
     this.session = session;
     this.attempt = attempt;
+    maxDeadlockCount = DeadlockRetry.getMaxAttemptCount(session);
     Transaction transaction = session.getTransaction();
     ownTables = transaction == null ? TableSet.EMPTY : transaction.getWrittenTables();
   }
@@ -51,8 +60,12 @@ final class StatementRetry<T> {
     }
     previousReads = statement.reads;
     statement.reads.enableRepetition();
-    statement.reads.checksOrder = checksOrder;
-    statement.reads.bypassesTransaction = bypassesTransaction;
+    statement.reads.locksRowsFirst = deadlockCount > 0;
+    if (isAnchored) {
+      statement.reads.anchorReads(
+          statement.reads.needsTransaction && !busyTables.isEmpty() ? busyTables : TableSet.ALL,
+          alwaysExportsCut);
+    }
     return Futures.callSafely(attempt)
         .handle(
             (result, failure) -> {
@@ -72,6 +85,13 @@ final class StatementRetry<T> {
     if (error instanceof StaleCatalogException) {
       return undoAttempt(statement, error).thenCompose(_ -> CompletableFuture.failedFuture(error));
     }
+    if (error.hasSqlState(SqlState.DEADLOCK_DETECTED)
+        && statement.canRepeatAfterDeadlock()
+        && ++deadlockCount < maxDeadlockCount
+        && attemptCount < MAX_ATTEMPT_COUNT) {
+      isAnchored = false;
+      return repeatAttempt(statement, error, reads.describeReads(ownTables));
+    }
     if (!(error instanceof ReadConflictException) || attemptCount == MAX_ATTEMPT_COUNT) {
       reads.releaseCut();
       // A plain copy keeps an enclosing statement from repeating all the attempts.
@@ -80,7 +100,11 @@ final class StatementRetry<T> {
     mayNeedCutOnlyForOrder |= reads.hasOrderConflict;
     boolean staysOptimistic =
         attemptCount == 1 && !reads.hasPlan() && reads.getElapsedNanos() < SHORT_STATEMENT_NANOS;
-    ReadPlan plan = staysOptimistic ? null : choosePlan(reads);
+    return repeatAttempt(statement, error, staysOptimistic ? null : choosePlan(reads));
+  }
+
+  private CompletableFuture<T> repeatAttempt(
+      StatementState statement, SqlException error, @Nullable ReadPlan plan) {
     return undoAttempt(statement, error)
         .thenCompose(
             _ ->
@@ -89,11 +113,18 @@ final class StatementRetry<T> {
                     : runAttempt(plan));
   }
 
-  /**
-   * Returns null if the statement should read the current state, and only see transactions whole.
-   */
-  private @Nullable ReadPlan choosePlan(ReadValidator reads) {
+  /** Also decides whether the next attempt {@link #isAnchored}. */
+  private ReadPlan choosePlan(ReadValidator reads) {
     ReadPlan plan = reads.describeReads(ownTables);
+    boolean hasNewBusyTable = !busyTables.containsAll(reads.conflictTables);
+    busyTables = busyTables.union(reads.conflictTables);
+    if (isAnchored) {
+      // Two rounds that cannot share an exported snapshot have busy rows.
+      hasAnchorFailed |= !hasNewBusyTable && reads.needsTransaction;
+      alwaysExportsCut = hasAnchorFailed && !alwaysExportsCut;
+      isAnchored = !hasAnchorFailed || !reads.fitsMaxHold();
+      return plan;
+    }
     // The plan of a first attempt comes from an earlier execution's conflict.
     mayNeedCutOnlyForOrder |= attemptCount == 1 && reads.hasPlan();
     // A single step holds commits only until it has its snapshot, unless such a cut has just
@@ -101,15 +132,12 @@ final class StatementRetry<T> {
     boolean needsLongHold =
         (plan.hasSeveralRounds() || reads.hasPlan()) && (plan.writes() || !ownTables.isEmpty());
     boolean isSlowForOrder =
-        checksOrder && mayNeedCutOnlyForOrder && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS;
+        !hasAnchorFailed
+            && mayNeedCutOnlyForOrder
+            && reads.getElapsedNanos() > MAX_ORDER_HOLD_NANOS;
     // A cut that must expire before the last step would only stall the writers.
-    boolean holdsTooLong =
+    isAnchored =
         needsLongHold && (isSlowForOrder || (plan.hasSeveralRounds() && reads.exceedsMaxHold()));
-    bypassesTransaction = (bypassesTransaction || holdsTooLong) && !reads.needsTransaction;
-    if (holdsTooLong && !bypassesTransaction) {
-      checksOrder = false;
-      return null;
-    }
     return plan;
   }
 
