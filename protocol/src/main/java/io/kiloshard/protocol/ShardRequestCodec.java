@@ -153,7 +153,7 @@ public final class ShardRequestCodec {
             .setHoldsAllCommits(reserve.holdsAllCommits())
             .setOrdersAllCommits(reserve.ordersAllCommits())
             .setExportsSnapshot(reserve.exportsSnapshot())
-            .setIsSerializable(reserve.isSerializable())
+            .setIsSerializable(reserve.isSerializable()).setIsDeferrable(reserve.isDeferrable())
             .setTimeoutMillis(reserve.timeoutMillis());
     encodeTableSet(reserve.tables(), builder::setTables);
     return builder.build();
@@ -168,6 +168,6 @@ public final class ShardRequestCodec {
         reserve.getOrdersAllCommits(),
         reserve.getExportsSnapshot(),
         reserve.getTimeoutMillis(),
-        reserve.getIsSerializable());
+        reserve.getIsSerializable(), reserve.getIsDeferrable());
   }
 }

@@ -40,5 +40,5 @@ public interface IsolationHost {
   CompletableFuture<SnapshotLease> leaseSnapshot();
 
   /** The same for a SERIALIZABLE reader. Fails if the shard has no backend to spare. */
-  CompletableFuture<SnapshotLease> leaseSerializableSnapshot();
+  CompletableFuture<SnapshotLease> leaseSerializableSnapshot(boolean isDeferrable);
 }

@@ -402,13 +402,13 @@ public final class ShardIsolation {
         cut,
         passAllFences()
             .thenAccept(cut.unresolvedWrites::addAll)
-            .thenCompose(_ -> host.leaseSerializableSnapshot())
+            .thenCompose(_ -> host.leaseSerializableSnapshot(cut.request.isDeferrable()))
             .thenAccept(lease -> adoptLease(cut, lease))
             .thenCompose(_ -> exportSnapshot(cut)),
         () -> {
           cut.isTaken = true;
           cut.endHold();
-          return Completed.ofCommand(ReserveCut.SERIALIZABLE_TAG, 0);
+          return Completed.ofCommand(cut.request.getSerializableTag(), 0);
         });
   }
 

@@ -111,7 +111,7 @@ public final class RuntimeIsolationHost implements IsolationHost {
   }
 
   @Override
-  public CompletableFuture<SnapshotLease> leaseSerializableSnapshot() {
-    return serializableExporter.leaseSnapshot();
+  public CompletableFuture<SnapshotLease> leaseSerializableSnapshot(boolean isDeferrable) {
+    return serializableExporter.leaseSnapshot(isDeferrable);
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
@@ -21,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 final class SerializableExporter {
   private static final ShardStatement BEGIN =
       Command.createStatement("BEGIN ISOLATION LEVEL SERIALIZABLE, READ WRITE");
+  private static final ShardStatement BEGIN_DEFERRABLE =
+      Command.createStatement("BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE");
   private static final ShardStatement EXPORT =
       Command.createStatement("SELECT pg_catalog.pg_export_snapshot()");
   private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
@@ -40,7 +43,7 @@ final class SerializableExporter {
   }
 
   /** Never waits for another transaction's backend, since the reader holds some on other shards. */
-  CompletableFuture<SnapshotLease> leaseSnapshot() {
+  CompletableFuture<SnapshotLease> leaseSnapshot(boolean isDeferrable) {
     if (exportCount == maxExportCount || pool.isExhausted(Purpose.READING)) {
       return CompletableFuture.failedFuture(
           new SqlException(SqlState.OVERLOADED, "no backend is free to export a snapshot"));
@@ -48,24 +51,35 @@ final class SerializableExporter {
     exportCount++;
     return pool.acquireBackend(Purpose.READING, BackendPool.SUPERUSER_SETTINGS)
         .whenComplete((_, failure) -> exportCount -= failure == null ? 0 : 1)
-        .thenApply(Lease::new);
+        .thenApply(backend -> new Lease(backend, isDeferrable));
   }
 
   private final class Lease implements SnapshotLease {
     private final Backend backend;
+    private final boolean isDeferrable;
     private final BucketGate.Ticket ticket = gate.openTransaction(true, BucketSet.EMPTY);
     private CompletableFuture<?> exchange = CompletableFuture.allOf();
     private boolean hasEnded;
 
-    Lease(Backend backend) {
+    Lease(Backend backend, boolean isDeferrable) {
+      this.isDeferrable = isDeferrable;
       this.backend = backend;
     }
 
     @Override
     public CompletableFuture<String> exportSnapshot() {
       var export = new Command(EXPORT);
-      exchange = backend.runCommands(List.of(new Command(BEGIN), export));
-      return exchange.thenApply(_ -> export.getFirstValue());
+      CompletableFuture<Outcome> exported =
+          backend.runCancellableExchange(
+              List.of(new Command(isDeferrable ? BEGIN_DEFERRABLE : BEGIN), export));
+      exchange = exported;
+      return exported.thenApply(
+          outcome -> {
+            if (outcome.error() != null) {
+              throw outcome.error();
+            }
+            return export.getFirstValue();
+          });
     }
 
     @Override
@@ -82,6 +96,10 @@ final class SerializableExporter {
     public void endExport() {
       if (!hasEnded) {
         hasEnded = true;
+        if (isDeferrable && !exchange.isDone()) {
+          // It may be waiting for a serializable writer.
+          backend.cancelExchange();
+        }
         exchange.whenComplete((_, _) -> releaseBackend());
       }
     }

@@ -85,14 +85,18 @@ public sealed interface ShardRequest {
     }
 
     public Execute withCall(ShardCall newCall) {
-      return copyRequest(newCall, isMultiRound);
+      return copyRequest(newCall, readScope, isMultiRound);
     }
 
     public Execute withMultiRound(boolean hasOtherRounds) {
-      return copyRequest(call, hasOtherRounds);
+      return copyRequest(call, readScope, hasOtherRounds);
     }
 
-    private Execute copyRequest(ShardCall newCall, boolean hasOtherRounds) {
+    public Execute withReadScope(ReadScope newScope) {
+      return copyRequest(call, newScope, isMultiRound);
+    }
+
+    private Execute copyRequest(ShardCall newCall, @Nullable ReadScope newScope, boolean hasOtherRounds) {
       return new Execute(
           shardId,
           newCall,
@@ -104,7 +108,7 @@ public sealed interface ShardRequest {
           queryId,
           holdBudgetMillis,
           commitCounter,
-          readScope,
+          newScope,
           entryGeneration,
           hasOtherRounds);
     }
@@ -247,13 +251,17 @@ public sealed interface ShardRequest {
       boolean ordersAllCommits,
       boolean exportsSnapshot,
       int timeoutMillis,
-      boolean isSerializable)
+      boolean isSerializable,
+      boolean isDeferrable)
       implements ShardRequest {
-    /** The agent of an earlier release replies without it. */
-    public static final String SERIALIZABLE_TAG = "SERIALIZABLE";
+    /** With {@code isDeferrable}, the snapshot is safe for a READ ONLY transaction. */
+    public static ReserveCut ofSerializable(int shardId, long cutId, boolean isDeferrable) {
+      return new ReserveCut(shardId, cutId, TableSet.EMPTY, false, false, false, 0, true, isDeferrable);
+    }
 
-    public static ReserveCut ofSerializable(int shardId, long cutId) {
-      return new ReserveCut(shardId, cutId, TableSet.EMPTY, false, false, false, 0, true);
+    /** Returns the command tag that confirms such an export. The agent of an earlier release replies without it. */
+    public String getSerializableTag() {
+      return isDeferrable ? "DEFERRABLE" : "SERIALIZABLE";
     }
   }
 

@@ -188,7 +188,7 @@ public final class SessionGateway extends RoutingGateway {
 
   /** Fixes the snapshot of a REPEATABLE READ transaction whose first query has used no shard. */
   public CompletableFuture<?> takeSnapshot() {
-    return transaction == null ? CompletableFuture.allOf() : transaction.takeSnapshot();
+    return transaction == null ? CompletableFuture.allOf() : transaction.takeSnapshot(settings);
   }
 
   StatementState startAttempt(@Nullable ReadPlan readPlan) {

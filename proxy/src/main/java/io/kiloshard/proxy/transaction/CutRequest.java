@@ -45,6 +45,6 @@ public record CutRequest(
         /* ordersAllCommits= */ true,
         !isHeld,
         (isBrief ? 0 : timeoutMillis) + (isHeld ? holdMillis : 0),
-        /* isSerializable= */ false);
+        /* isSerializable= */ false, /* isDeferrable= */ false);
   }
 }

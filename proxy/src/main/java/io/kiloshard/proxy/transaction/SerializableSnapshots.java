@@ -1,5 +1,10 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.SqlException;
+import java.util.HashSet;
+import java.util.Set;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.proxy.transport.Futures;
@@ -8,37 +13,93 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Exports a snapshot of each shard for a SERIALIZABLE transaction, which later imports one. */
+/** The snapshot of each shard for a SERIALIZABLE transaction, which later imports one. */
 final class SerializableSnapshots {
   private static final long SILENCE_MILLIS = 1000;
 
-  private SerializableSnapshots() {}
+  private final Cut cut;
+  private final boolean isDeferrable;
+
+  /**
+   * The shards whose snapshot may be a later one: those with an agent of an earlier release, and
+   * those on which a DEFERRABLE transaction would still be waiting for a writer.
+   */
+  private final Set<Integer> uncheckedShardIds = new HashSet<>();
+
+  private long endNanos;
+
+  private SerializableSnapshots(Cut cut, boolean isDeferrable) {
+    this.cut = cut;
+    this.isDeferrable = isDeferrable;
+  }
 
   /**
    * The result lacks the shards that are unavailable or have no backend to spare. The future never
    * fails.
    */
-  static CompletableFuture<Cut> exportSnapshots(ShardClient client) {
+  static CompletableFuture<SerializableSnapshots> exportSnapshots(ShardClient client, boolean isDeferrable) {
     List<Integer> shardIds =
         client.listOwnerShardIds().stream().filter(id -> client.getOutageNanos(id) < 0).toList();
-    var cut = new Cut(client, shardIds);
+    var snapshots = new SerializableSnapshots(new Cut(client, shardIds), isDeferrable);
     var exportedShardIds = new ArrayList<Integer>();
+    var silentShardIds = new HashSet<>(shardIds);
+    var outdatedShardIds = new ArrayList<Integer>();
     CompletableFuture<?> exports =
         Futures.mapConcurrently(
             shardIds,
-            shardId ->
-                client
-                    .sendRequest(ReserveCut.ofSerializable(shardId, cut.getId()))
-                    .thenApply(
-                        reply ->
-                            reply instanceof ShardReply.Completed completed
-                                && completed.commandTag().equals(ReserveCut.SERIALIZABLE_TAG)
-                                && exportedShardIds.add(shardId)));
+            shardId -> {
+              var request = ReserveCut.ofSerializable(shardId, snapshots.cut.getId(), isDeferrable);
+              return client
+                  .sendRequest(request)
+                  .thenApply(
+                      reply -> {
+                        if (reply instanceof ShardReply.Completed completed) {
+                          boolean isExported = completed.commandTag().equals(request.getSerializableTag());
+                          (isExported ? exportedShardIds : outdatedShardIds).add(shardId);
+                        }
+                        return silentShardIds.remove(shardId);
+                      });
+            });
     return CompletableFuture.anyOf(exports, client.scheduleDelay(SILENCE_MILLIS))
         .thenApply(
             _ -> {
-              cut.retainShards(exportedShardIds);
-              return cut;
+              snapshots.uncheckedShardIds.addAll(outdatedShardIds);
+              snapshots.uncheckedShardIds.addAll(isDeferrable ? silentShardIds : Set.of());
+              snapshots.endNanos = System.nanoTime();
+              snapshots.cut.retainShards(exportedShardIds);
+              return snapshots;
             });
+  }
+
+  Cut getCut() {
+    return cut;
+  }
+
+  boolean isDeferrable() {
+    return isDeferrable;
+  }
+
+  boolean hasExport(int shardId) {
+    return cut.getShardIds().contains(shardId);
+  }
+
+  /** Tests whether the shard takes a later snapshot, so that its replies need {@link #checkReply}. */
+  boolean needsCheck(int shardId) {
+    return !hasExport(shardId) && !uncheckedShardIds.contains(shardId);
+  }
+
+  /**
+   * Replaces the reply to a request with {@link ReadScope#ALL_COMMITS} by 40001, if its rows may
+   * have had a commit since the exports.
+   */
+  ShardReply checkReply(ShardReply reply) {
+    return reply instanceof ShardReply.Completed completed
+            && !ReadScope.precedesStart(completed.quietNanos(), System.nanoTime() - endNanos)
+        ? new ShardReply.Failed(
+            new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the shard could not keep the snapshot of the transaction's first query, and has had a commit since")
+                .withHint("Retry the transaction, or read a table in its first query."))
+        : reply;
   }
 }

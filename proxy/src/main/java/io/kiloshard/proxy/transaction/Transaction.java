@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.error.SqlException;
@@ -93,8 +94,12 @@ public final class Transaction {
         : new TransactionSnapshot(client, isolation);
   }
 
-  public CompletableFuture<?> takeSnapshot() {
-    return snapshot == null ? CompletableFuture.allOf() : snapshot.takeCut();
+  public CompletableFuture<?> takeSnapshot(SessionSettings currentSettings) {
+    return snapshot == null ? CompletableFuture.allOf() : snapshot.takeCut(isDeferrable(currentSettings));
+  }
+
+  private static boolean isDeferrable(SessionSettings currentSettings) {
+    return currentSettings.getValues().containsKey(DEFERRABLE_SETTING);
   }
 
   /** Sets the action that runs once changes of a client's data statement have committed. */
@@ -251,17 +256,26 @@ public final class Transaction {
       SessionSettings currentSettings,
       Function<Participation, ShardRequest> requestFactory) {
     TransactionSnapshot current = snapshot;
-    if (current != null && currentSettings.getValues().containsKey(DEFERRABLE_SETTING)) {
-      current.discardUnusedExports();
+    if (current == null) {
+      return enqueueRequest(shardId, statement, writes, currentSettings, requestFactory);
     }
-    return current == null
-        ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
-        : Futures.callSafely(
-                () ->
-                    Futures.discardValue(
-                        current.admitStatement(shardId, statement, hasLastingSavepoint())))
-            .thenCompose(
-                _ -> enqueueRequest(shardId, statement, writes, currentSettings, requestFactory));
+    current.discardUnusableExports(isDeferrable(currentSettings));
+    return Futures.callSafely(
+            () -> Futures.discardValue(current.admitStatement(shardId, statement, hasLastingSavepoint())))
+        .thenCompose(
+            _ -> {
+              SerializableSnapshots checker = current.findChecker(shardId);
+              return checker == null
+                  ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
+                  : enqueueRequest(shardId, statement, writes, currentSettings, requestFactory.andThen(Transaction::askForLastCommit))
+                      .thenApply(checker::checkReply);
+            });
+  }
+
+  private static ShardRequest askForLastCommit(ShardRequest request) {
+    return request instanceof ShardRequest.Execute execute
+        ? execute.withReadScope(ReadScope.ALL_COMMITS)
+        : request;
   }
 
   /** A portal's further rows can write, lock or fail, so they too follow the savepoints. */

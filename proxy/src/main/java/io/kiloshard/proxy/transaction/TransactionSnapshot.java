@@ -25,8 +25,8 @@ final class TransactionSnapshot {
   private @Nullable CompletableFuture<Cut> cut;
   private long cutId;
 
-  /** The shards that have exported a snapshot for SERIALIZABLE. */
-  private List<Integer> exportingShardIds = List.of();
+  /** Null unless the first query of a SERIALIZABLE transaction has used no shard. */
+  private @Nullable SerializableSnapshots exports;
 
   private int localShardId = NO_SHARD;
   private boolean isReleased;
@@ -38,24 +38,24 @@ final class TransactionSnapshot {
 
   /** Returns 0 unless the snapshot is a cut. */
   long getCutId() {
-    return isolation == Isolation.SERIALIZABLE && !exportingShardIds.contains(localShardId)
+    return exports != null && !exports.hasExport(localShardId)
         ? 0
         : cutId;
   }
 
   /** Takes the snapshot for a statement that has used no shard. */
-  CompletableFuture<?> takeCut() {
+  CompletableFuture<?> takeCut(boolean isDeferrable) {
     if (localShardId != NO_SHARD || isReleased) {
       return CompletableFuture.allOf();
     }
     if (cut == null && isolation == Isolation.SERIALIZABLE) {
       cut =
-          SerializableSnapshots.exportSnapshots(client)
+          SerializableSnapshots.exportSnapshots(client, isDeferrable)
               .thenApply(
                   taken -> {
-                    cutId = taken.getId();
-                    exportingShardIds = taken.getShardIds();
-                    return taken;
+                    cutId = taken.getCut().getId();
+                    exports = taken;
+                    return taken.getCut();
                   });
     }
     if (cut == null || cut.isCompletedExceptionally()) {
@@ -97,7 +97,7 @@ final class TransactionSnapshot {
         firstStatement = statement;
       }
       if (cut != null || !isTaken && !CutHints.of(client).isLocalTransaction(statement)) {
-        return takeCut();
+        return takeCut(/* isDeferrable= */ false);
       }
     }
     if (localShardId != NO_SHARD && localShardId != shardId) {
@@ -110,12 +110,16 @@ final class TransactionSnapshot {
     return CompletableFuture.allOf();
   }
 
-  /** PostgreSQL imports no snapshot into a READ ONLY DEFERRABLE transaction. */
-  void discardUnusedExports() {
-    if (isolation == Isolation.SERIALIZABLE && localShardId == NO_SHARD && cut != null) {
-      exportingShardIds = List.of();
-      cut.thenAccept(taken -> taken.retainShards(List.of()));
+  /** Must precede each statement, because READ ONLY can make DEFERRABLE effective after the exports. */
+  void discardUnusableExports(boolean isDeferrable) {
+    if (exports != null && localShardId == NO_SHARD && exports.isDeferrable() != isDeferrable) {
+      exports.getCut().retainShards(List.of());
     }
+  }
+
+  /** Returns the exports if they must check the shard's replies, and otherwise null. */
+  @Nullable SerializableSnapshots findChecker(int shardId) {
+    return exports != null && exports.needsCheck(shardId) ? exports : null;
   }
 
   /** Lets a transaction whose first request was refused start on another shard. */

@@ -1,5 +1,9 @@
 package io.kiloshard.tests.client;
 
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.ArrayList;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
@@ -114,6 +118,22 @@ class TransactionStateTest {
   @ValueSource(strings = {LIMITED_LOCK, LOCKING_SUBQUERY})
   void unstartedPortalIsRefusedAfterAWriteOfItsTable(String query) {
     assertThat(readPortalAfterUpdate(query)).containsExactly("E ERROR 0A000");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-cursor-state.md", withExceptions = AssertionError.class)
+  void limitedLockingPortalSeesNoCommitAfterItsBind() throws SQLException {
+    executeSql(connection, "CREATE TABLE state_notes (id int)");
+    executeSql(rival, "BEGIN", "LOCK state_notes");
+    try {
+      var rows = CompletableFuture.supplyAsync(() -> readPortalAfter(LIMITED_LOCK, "TABLE state_notes"), Thread::startVirtualThread);
+      waitUntil("the statement after the Bind waits", cluster::hasLockWaiter);
+      executeSql(rival, "INSERT INTO state_seats VALUES (0, '0', 2)", "COMMIT");
+
+      assertThat(rows.join()).hasSize(5).allMatch(row -> row.endsWith(">1"));
+    } finally {
+      executeSql(rival, "ROLLBACK", "DROP TABLE state_notes");
+    }
   }
 
   @ParameterizedTest
@@ -304,13 +324,44 @@ class TransactionStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-serializable-snapshot-is-late.md",
-      withExceptions = AssertionError.class)
   void deferrableTransactionTakesItsSnapshotAtQueryWithoutTable() throws SQLException {
     executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE", "SELECT 1");
     executeSql(rival, "UPDATE state_seats SET price = 2");
     assertThat(queryLong(connection, "SELECT price FROM state_seats WHERE id = 1")).isOne();
+  }
+
+  @Test
+  void deferrableTransactionWaitsForASerializableWriter() throws Exception {
+    executeSql(rival, "BEGIN ISOLATION LEVEL SERIALIZABLE", "UPDATE state_seats SET price = 2 WHERE id = 1");
+    executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE", "SELECT 1");
+    var price = new FutureTask<>(() -> queryLong(connection, "SELECT price FROM state_seats WHERE id = 1"));
+    Thread.startVirtualThread(price);
+
+    assertThat(price).failsWithin(Duration.ofMillis(300));
+    executeSql(rival, "ROLLBACK");
+    assertThat(price.get()).isOne();
+  }
+
+  /** A shard exports 16 such snapshots. */
+  @Test
+  void serializableWithoutExportSeesNoLaterCommit() throws SQLException {
+    var sessions = new ArrayList<Connection>();
+    try {
+      while (sessions.size() < 20) {
+        sessions.add(cluster.openConnection(0));
+        executeSql(sessions.getLast(), "BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 1");
+      }
+      executeSql(rival, "UPDATE state_seats SET price = 2 WHERE id = 1");
+
+      assertThat(queryLong(sessions.getFirst(), "SELECT price FROM state_seats WHERE id = 1")).isOne();
+      assertSqlState("40001", sessions.getLast(), "SELECT price FROM state_seats WHERE id = 1");
+      assertThat(queryLong(sessions.get(18), "SELECT price FROM state_seats WHERE id = 2")).isOne();
+    } finally {
+      for (Connection session : sessions) {
+        executeSql(session, "ROLLBACK");
+        session.close();
+      }
+    }
   }
 
   @Test

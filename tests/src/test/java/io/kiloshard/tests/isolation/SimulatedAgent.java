@@ -237,7 +237,7 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
   }
 
   @Override
-  public CompletableFuture<SnapshotLease> leaseSerializableSnapshot() {
+  public CompletableFuture<SnapshotLease> leaseSerializableSnapshot(boolean isDeferrable) {
     return leaseSnapshot();
   }
 
