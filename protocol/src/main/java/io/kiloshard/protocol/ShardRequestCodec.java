@@ -153,7 +153,8 @@ public final class ShardRequestCodec {
             .setHoldsAllCommits(reserve.holdsAllCommits())
             .setOrdersAllCommits(reserve.ordersAllCommits())
             .setExportsSnapshot(reserve.exportsSnapshot())
-            .setIsSerializable(reserve.isSerializable()).setIsDeferrable(reserve.isDeferrable())
+            .setIsSerializable(reserve.isSerializable())
+            .setIsDeferrable(reserve.isDeferrable())
             .setTimeoutMillis(reserve.timeoutMillis());
     encodeTableSet(reserve.tables(), builder::setTables);
     return builder.build();
@@ -168,6 +169,7 @@ public final class ShardRequestCodec {
         reserve.getOrdersAllCommits(),
         reserve.getExportsSnapshot(),
         reserve.getTimeoutMillis(),
-        reserve.getIsSerializable(), reserve.getIsDeferrable());
+        reserve.getIsSerializable(),
+        reserve.getIsDeferrable());
   }
 }

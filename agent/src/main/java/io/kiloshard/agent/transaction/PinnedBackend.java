@@ -374,8 +374,13 @@ final class PinnedBackend {
       Participation participation = statement.request.transaction();
       // PostgreSQL imports no snapshot into a DEFERRABLE transaction. Its exporter has waited for a
       // safe one, whose readers need no predicate locks.
-      if (participation == null || participation.isolation() != Isolation.SERIALIZABLE
-          || statement.request.settings().getValues().containsKey("default_transaction_deferrable")) {
+      if (participation == null
+          || participation.isolation() != Isolation.SERIALIZABLE
+          || statement
+              .request
+              .settings()
+              .getValues()
+              .containsKey("default_transaction_deferrable")) {
         commands.add(new Command(SET_REPEATABLE_READ));
       }
       commands.add(Command.ofUnprepared("SET TRANSACTION SNAPSHOT '" + snapshotName + "'"));

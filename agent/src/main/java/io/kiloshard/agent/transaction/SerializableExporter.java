@@ -1,10 +1,10 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.error.SqlException;

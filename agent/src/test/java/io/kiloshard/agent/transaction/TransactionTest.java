@@ -249,7 +249,8 @@ class TransactionTest extends AgentFixture {
 
   private String reserveCut(long cutId) {
     return awaitText(
-        proxy.sendRequest(new ReserveCut(0, cutId, TableSet.ALL, true, true, true, 60_000, false, false)));
+        proxy.sendRequest(
+            new ReserveCut(0, cutId, TableSet.ALL, true, true, true, 60_000, false, false)));
   }
 
   @Test

@@ -96,7 +96,8 @@ public sealed interface ShardRequest {
       return copyRequest(call, newScope, isMultiRound);
     }
 
-    private Execute copyRequest(ShardCall newCall, @Nullable ReadScope newScope, boolean hasOtherRounds) {
+    private Execute copyRequest(
+        ShardCall newCall, @Nullable ReadScope newScope, boolean hasOtherRounds) {
       return new Execute(
           shardId,
           newCall,
@@ -256,10 +257,14 @@ public sealed interface ShardRequest {
       implements ShardRequest {
     /** With {@code isDeferrable}, the snapshot is safe for a READ ONLY transaction. */
     public static ReserveCut ofSerializable(int shardId, long cutId, boolean isDeferrable) {
-      return new ReserveCut(shardId, cutId, TableSet.EMPTY, false, false, false, 0, true, isDeferrable);
+      return new ReserveCut(
+          shardId, cutId, TableSet.EMPTY, false, false, false, 0, true, isDeferrable);
     }
 
-    /** Returns the command tag that confirms such an export. The agent of an earlier release replies without it. */
+    /**
+     * Returns the command tag that confirms such an export. The agent of an earlier release replies
+     * without it.
+     */
     public String getSerializableTag() {
       return isDeferrable ? "DEFERRABLE" : "SERIALIZABLE";
     }

@@ -42,7 +42,9 @@ public final class CutExport {
                                 false,
                                 false,
                                 true,
-                                TIMEOUT_MILLIS, false, false),
+                                TIMEOUT_MILLIS,
+                                false,
+                                false),
                             new TakeCut(shardId, copy.getId(), LOWEST_TIMESTAMP),
                             // This succeeds only if the hold has lasted.
                             new TakeCut(shardId, held.getId(), LOWEST_TIMESTAMP)))

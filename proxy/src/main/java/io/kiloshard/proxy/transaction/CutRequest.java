@@ -45,6 +45,7 @@ public record CutRequest(
         /* ordersAllCommits= */ true,
         !isHeld,
         (isBrief ? 0 : timeoutMillis) + (isHeld ? holdMillis : 0),
-        /* isSerializable= */ false, /* isDeferrable= */ false);
+        /* isSerializable= */ false,
+        /* isDeferrable= */ false);
   }
 }

@@ -1,16 +1,16 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.core.shard.ReadScope;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.SqlException;
-import java.util.HashSet;
-import java.util.Set;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The snapshot of each shard for a SERIALIZABLE transaction, which later imports one. */
@@ -37,7 +37,8 @@ final class SerializableSnapshots {
    * The result lacks the shards that are unavailable or have no backend to spare. The future never
    * fails.
    */
-  static CompletableFuture<SerializableSnapshots> exportSnapshots(ShardClient client, boolean isDeferrable) {
+  static CompletableFuture<SerializableSnapshots> exportSnapshots(
+      ShardClient client, boolean isDeferrable) {
     List<Integer> shardIds =
         client.listOwnerShardIds().stream().filter(id -> client.getOutageNanos(id) < 0).toList();
     var snapshots = new SerializableSnapshots(new Cut(client, shardIds), isDeferrable);
@@ -54,7 +55,8 @@ final class SerializableSnapshots {
                   .thenApply(
                       reply -> {
                         if (reply instanceof ShardReply.Completed completed) {
-                          boolean isExported = completed.commandTag().equals(request.getSerializableTag());
+                          boolean isExported =
+                              completed.commandTag().equals(request.getSerializableTag());
                           (isExported ? exportedShardIds : outdatedShardIds).add(shardId);
                         }
                         return silentShardIds.remove(shardId);
@@ -83,7 +85,9 @@ final class SerializableSnapshots {
     return cut.getShardIds().contains(shardId);
   }
 
-  /** Tests whether the shard takes a later snapshot, so that its replies need {@link #checkReply}. */
+  /**
+   * Tests whether the shard takes a later snapshot, so that its replies need {@link #checkReply}.
+   */
   boolean needsCheck(int shardId) {
     return !hasExport(shardId) && !uncheckedShardIds.contains(shardId);
   }

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.error.SqlException;
@@ -8,6 +7,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SavepointCommand;
 import io.kiloshard.core.shard.SavepointCommand.Action;
@@ -95,7 +95,9 @@ public final class Transaction {
   }
 
   public CompletableFuture<?> takeSnapshot(SessionSettings currentSettings) {
-    return snapshot == null ? CompletableFuture.allOf() : snapshot.takeCut(isDeferrable(currentSettings));
+    return snapshot == null
+        ? CompletableFuture.allOf()
+        : snapshot.takeCut(isDeferrable(currentSettings));
   }
 
   private static boolean isDeferrable(SessionSettings currentSettings) {
@@ -261,13 +263,20 @@ public final class Transaction {
     }
     current.discardUnusableExports(isDeferrable(currentSettings));
     return Futures.callSafely(
-            () -> Futures.discardValue(current.admitStatement(shardId, statement, hasLastingSavepoint())))
+            () ->
+                Futures.discardValue(
+                    current.admitStatement(shardId, statement, hasLastingSavepoint())))
         .thenCompose(
             _ -> {
               SerializableSnapshots checker = current.findChecker(shardId);
               return checker == null
                   ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
-                  : enqueueRequest(shardId, statement, writes, currentSettings, requestFactory.andThen(Transaction::askForLastCommit))
+                  : enqueueRequest(
+                          shardId,
+                          statement,
+                          writes,
+                          currentSettings,
+                          requestFactory.andThen(Transaction::askForLastCommit))
                       .thenApply(checker::checkReply);
             });
   }

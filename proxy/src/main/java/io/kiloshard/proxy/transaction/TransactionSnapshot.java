@@ -38,9 +38,7 @@ final class TransactionSnapshot {
 
   /** Returns 0 unless the snapshot is a cut. */
   long getCutId() {
-    return exports != null && !exports.hasExport(localShardId)
-        ? 0
-        : cutId;
+    return exports != null && !exports.hasExport(localShardId) ? 0 : cutId;
   }
 
   /** Takes the snapshot for a statement that has used no shard. */
@@ -110,7 +108,9 @@ final class TransactionSnapshot {
     return CompletableFuture.allOf();
   }
 
-  /** Must precede each statement, because READ ONLY can make DEFERRABLE effective after the exports. */
+  /**
+   * Must precede each statement, because READ ONLY can make DEFERRABLE effective after the exports.
+   */
   void discardUnusableExports(boolean isDeferrable) {
     if (exports != null && localShardId == NO_SHARD && exports.isDeferrable() != isDeferrable) {
       exports.getCut().retainShards(List.of());

@@ -1,9 +1,6 @@
 package io.kiloshard.tests.client;
 
 import static io.kiloshard.core.testing.Polling.waitUntil;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.ArrayList;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
@@ -15,7 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,7 +126,9 @@ class TransactionStateTest {
     executeSql(connection, "CREATE TABLE state_notes (id int)");
     executeSql(rival, "BEGIN", "LOCK state_notes");
     try {
-      var rows = CompletableFuture.supplyAsync(() -> readPortalAfter(LIMITED_LOCK, "TABLE state_notes"), Thread::startVirtualThread);
+      var rows =
+          CompletableFuture.supplyAsync(
+              () -> readPortalAfter(LIMITED_LOCK, "TABLE state_notes"), Thread::startVirtualThread);
       waitUntil("the statement after the Bind waits", cluster::hasLockWaiter);
       executeSql(rival, "INSERT INTO state_seats VALUES (0, '0', 2)", "COMMIT");
 
@@ -332,9 +334,13 @@ class TransactionStateTest {
 
   @Test
   void deferrableTransactionWaitsForASerializableWriter() throws Exception {
-    executeSql(rival, "BEGIN ISOLATION LEVEL SERIALIZABLE", "UPDATE state_seats SET price = 2 WHERE id = 1");
+    executeSql(
+        rival,
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "UPDATE state_seats SET price = 2 WHERE id = 1");
     executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE", "SELECT 1");
-    var price = new FutureTask<>(() -> queryLong(connection, "SELECT price FROM state_seats WHERE id = 1"));
+    var price =
+        new FutureTask<>(() -> queryLong(connection, "SELECT price FROM state_seats WHERE id = 1"));
     Thread.startVirtualThread(price);
 
     assertThat(price).failsWithin(Duration.ofMillis(300));
@@ -353,7 +359,8 @@ class TransactionStateTest {
       }
       executeSql(rival, "UPDATE state_seats SET price = 2 WHERE id = 1");
 
-      assertThat(queryLong(sessions.getFirst(), "SELECT price FROM state_seats WHERE id = 1")).isOne();
+      assertThat(queryLong(sessions.getFirst(), "SELECT price FROM state_seats WHERE id = 1"))
+          .isOne();
       assertSqlState("40001", sessions.getLast(), "SELECT price FROM state_seats WHERE id = 1");
       assertThat(queryLong(sessions.get(18), "SELECT price FROM state_seats WHERE id = 2")).isOne();
     } finally {
