@@ -242,7 +242,7 @@ public sealed interface ShardRequest {
    *     snapshots
    * @param timeoutMillis after which the shard gives up a cut that still holds commits
    * @param isSerializable whether the shard only exports a snapshot for one SERIALIZABLE
-   *     transaction, with no second round. The reply then has {@link #SERIALIZABLE_TAG}
+   *     transaction, with no second round. The reply then has {@link #getSerializableTag}
    */
   record ReserveCut(
       int shardId,
