@@ -66,18 +66,37 @@ public final class Archive {
   }
 
   /** Creates an archive in an empty or absent directory, or accepts that of the same cluster. */
-  static void create(Path directory, ClusterConfig config) throws IOException {
-    if (listNames(Files.createDirectories(directory)).stream().allMatch("lost+found"::equals)) {
+  static synchronized void create(Path directory, ClusterConfig config) throws IOException {
+    var archive = new Archive(Files.createDirectories(directory));
+    if (archive.isEmpty()) {
       var ownerOnly =
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
-      var archive = new Archive(directory);
-      Files.createDirectory(archive.getPointDirectory(), ownerOnly);
-      Files.createDirectory(archive.getShardDirectory(), ownerOnly);
+      for (Path child : archive.listSubdirectories()) {
+        Files.deleteIfExists(child);
+        Files.createDirectory(child, ownerOnly);
+      }
       archive.writeConfig(config);
     } else if (Files.notExists(directory.resolve(CONFIG_FILE_NAME))) {
       throw new IOException(directory + " is neither empty nor a backup");
     }
     openForCluster(directory, config);
+  }
+
+  /** Ignores what a failed or interrupted {@link #create} has left. */
+  private boolean isEmpty() throws IOException {
+    for (String name : listNames(directory)) {
+      Path child = directory.resolve(name);
+      if (!name.equals("lost+found")
+          && !name.startsWith("." + CONFIG_FILE_NAME)
+          && !(listSubdirectories().contains(child) && listNames(child).isEmpty())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<Path> listSubdirectories() {
+    return List.of(getPointDirectory(), getShardDirectory());
   }
 
   /**
