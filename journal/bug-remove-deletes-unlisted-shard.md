@@ -11,5 +11,5 @@ from reusing that ID.
 
 **Test.** `LostRoutingTableTest`.
 
-**Attempts and costs.** No command puts the lost shard back into the table. That would be a new feature, for a fault beyond the promised minority of metadata
+**Attempts and costs.** A controller now [keeps a copy of the table](bug-metadata-loss-after-removal.md). Without that, no command puts the lost shard back. That would be a new feature, for a fault beyond the promised minority of metadata
 disks, and the table would also need the IDs of all removed shards.

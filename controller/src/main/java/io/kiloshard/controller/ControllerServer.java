@@ -11,6 +11,7 @@ import io.kiloshard.controller.replication.StandbyRemoval;
 import io.kiloshard.controller.shard.ShardLifecycle;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.state.RoutingTableFile;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.controller.status.StatusCollector;
 import io.kiloshard.controller.status.StatusPage;
@@ -41,6 +42,8 @@ public final class ControllerServer implements AutoCloseable {
   /** While a drained shard deletes its rows, each check fetches the reports of all shards. */
   private static final Duration REMOVAL_INTERVAL = Duration.ofMillis(500);
 
+  private static final Duration TABLE_SAVE_INTERVAL = Duration.ofSeconds(1);
+
   private final EventLoopGroup group = Transport.createEventLoopGroup("controller", 1);
   private final ControlMethods methods = new ControlMethods();
   private final ClusterConfig config;
@@ -51,6 +54,8 @@ public final class ControllerServer implements AutoCloseable {
   private final ReplicationManager replication;
   private final LoadMonitor loadMonitor;
   private final Thread loadSampler;
+  private final RoutingTableFile tableFile;
+  private final Thread tableSaver;
   private final BackupService backups;
   private @Nullable Election election;
 
@@ -64,6 +69,8 @@ public final class ControllerServer implements AutoCloseable {
     loadSampler =
         new PeriodicTask(LoadMonitor.SAMPLE_INTERVAL, loadMonitor::sampleLoad)
             .startThread("load-sampler");
+    tableFile = new RoutingTableFile(config.getNodeDirectory(nodeName));
+    tableSaver = new PeriodicTask(TABLE_SAVE_INTERVAL, this::saveTable).startThread("table-saver");
     replication = new ReplicationManager(config, store, client);
     backups = new BackupService(config, configFile, nodeName, store, state);
   }
@@ -82,6 +89,8 @@ public final class ControllerServer implements AutoCloseable {
   @Override
   public void close() {
     loadSampler.interrupt();
+    tableSaver.interrupt();
+    saveTable();
     Transport.stopEventLoopGroup(group);
     if (election != null) {
       election.close();
@@ -110,13 +119,17 @@ public final class ControllerServer implements AutoCloseable {
         () -> state.getCachedTable().filter(ClusterState::isFounded).isPresent());
   }
 
+  private void saveTable() {
+    state.getCachedTable().ifPresent(tableFile::saveTable);
+  }
+
   private Thread startJob(String name, Duration interval, Runnable step) {
     return new PeriodicTask(interval, () -> state.runJobStep(name, step)).startThread(name);
   }
 
   /** Runs the leader's tasks until this thread is interrupted. */
   private void runAsLeader(String nodeName) throws InterruptedException {
-    RestoredState.createRecords(config, nodeName, state);
+    RestoredState.createRecords(config, nodeName, state, tableFile);
     var agents = new AgentClient(client);
     var lifecycle = new ShardLifecycle(config, state, agents, client);
     var scheduler = new MoveScheduler(config, state, agents, loadMonitor);

@@ -2,6 +2,7 @@ package io.kiloshard.controller.backup;
 
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.controller.state.RoutingTableFile;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.file.DurableFiles;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The first routing table and move plan of a restored cluster, in each controller's directory. */
@@ -51,10 +53,17 @@ public final class RestoredState {
     return Files.exists(getFile(config, nodeName));
   }
 
-  /** Creates the records of a new or restored cluster, unless ZooKeeper has them. */
-  public static void createRecords(ClusterConfig config, String nodeName, ClusterState state) {
-    if (!exists(config, nodeName) || state.getCachedTable().isPresent()) {
-      state.createRecords(createFoundingTable(config), MovePlan.EMPTY);
+  /**
+   * Creates the records unless ZooKeeper has them: from {@code tableFile} after a loss of its data,
+   * and otherwise for a new or restored cluster.
+   */
+  public static void createRecords(
+      ClusterConfig config, String nodeName, ClusterState state, RoutingTableFile tableFile) {
+    Optional<RoutingTable> saved = tableFile.readTable();
+    if (saved.isPresent() || !exists(config, nodeName) || state.getCachedTable().isPresent()) {
+      state.createRecords(
+          addConfiguredNodes(config, saved.orElseGet(config::createInitialRoutingTable)),
+          MovePlan.EMPTY);
       return;
     }
     RestorePoint point;
@@ -77,12 +86,14 @@ public final class RestoredState {
   }
 
   /** After a loss of ZooKeeper's data, an added standby can have the only copy of some writes. */
-  private static RoutingTable createFoundingTable(ClusterConfig config) {
-    RoutingTable table = config.createInitialRoutingTable();
+  private static RoutingTable addConfiguredNodes(ClusterConfig config, RoutingTable initialTable) {
+    RoutingTable table = initialTable;
     for (ShardInfo initial : table.shards()) {
       ShardInfo shard = initial;
       for (NodeConfig node : config.getShardNodes(initial.name())) {
-        shard = shard.withNode(config.createShardNode(node));
+        if (initial.nodes().stream().noneMatch(known -> known.name().equals(node.name()))) {
+          shard = shard.withNode(config.createShardNode(node));
+        }
       }
       table = table.withShard(shard);
     }

@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostRoutingTableTest {
   @Test
@@ -18,7 +24,7 @@ class LostRoutingTableTest {
         TestCluster.builder().withShards(1).withAgents(1).withProxies(1).start()) {
       cluster.runCommand("shard", "add", "--no-rebalance");
       cluster.runCommand("bucket", "move", "7", "--to", "shard-1");
-      deleteMetadata(cluster);
+      deleteDisks(cluster, Role.METADATA, Role.CONTROLLER);
       cluster.runCommand("up");
 
       assertThat(cluster.tryCommand("shard", "remove", "shard-1").errorOutput())
@@ -30,17 +36,52 @@ class LostRoutingTableTest {
   }
 
   @Test
-  void electsAnAddedStandbyThatZooKeeperHasLost() throws Exception {
+  void controllerRestoresTheTableAfterShardsWereAddedAndRemoved() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.builder().withShards(2).withAgents(1).withProxies(1).start()) {
+      try (Connection connection = cluster.openConnection()) {
+        Sql.executeSql(
+            connection,
+            "CREATE TABLE items (id int PRIMARY KEY) WITH (shard_key = 'id')",
+            "INSERT INTO items SELECT generate_series(1, 100)");
+      }
+      cluster.runCommand("shard", "add");
+      cluster.runCommand("shard", "remove", "shard-0");
+      deleteDisks(cluster, Role.METADATA);
+      cluster.runCommand("up");
+
+      try (Connection connection = cluster.openConnection()) {
+        assertThat(Sql.executeUpdate(connection, "DELETE FROM items")).isEqualTo(100);
+        Sql.executeSql(connection, "DROP TABLE items");
+      }
+    }
+  }
+
+  /** With {@code hasOldCopy}, the controllers' copy of the table precedes the standby. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsAnAddedStandbyThatZooKeeperHasLost(boolean hasOldCopy) throws Exception {
     String standbyName = "shard-0-standby-0";
     try (TestCluster cluster =
         TestCluster.builder().withShards(1).withAgents(1).withProxies(1).start()) {
+      Path tableFile =
+          cluster.getConfig().getNodeDirectory("controller-0").resolve("routing-table.json");
+      Polling.waitUntil("the table is saved", () -> Files.exists(tableFile));
+      byte[] oldTable = Files.readAllBytes(tableFile);
       cluster.runCommand("shard", "add-standby", "shard-0");
       cluster.runCommand("shard", "switchover", "shard-0");
       cluster.stopNode("shard-0");
       try (Connection connection = cluster.openConnection()) {
         Sql.executeSql(connection, "CREATE TABLE notes (id int)", "INSERT INTO notes VALUES (1)");
       }
-      deleteMetadata(cluster);
+      deleteDisks(cluster, Role.METADATA, Role.CONTROLLER);
+      if (hasOldCopy) {
+        for (NodeConfig node : cluster.getConfig().getNodes(Role.CONTROLLER)) {
+          Path directory =
+              Files.createDirectories(cluster.getConfig().getNodeDirectory(node.name()));
+          Files.write(directory.resolve(tableFile.getFileName()), oldTable);
+        }
+      }
       cluster.runCommand("up");
 
       assertThat(cluster.tryCommand("shard", "remove-standby", standbyName).errorOutput())
@@ -51,9 +92,10 @@ class LostRoutingTableTest {
     }
   }
 
-  private static void deleteMetadata(TestCluster cluster) throws IOException {
+  private static void deleteDisks(TestCluster cluster, Role... roles) throws IOException {
     cluster.runCommand("down");
-    for (NodeConfig node : cluster.getConfig().getNodes(Role.METADATA)) {
+    for (NodeConfig node :
+        Stream.of(roles).flatMap(role -> cluster.getConfig().getNodes(role).stream()).toList()) {
       DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(node.name()));
     }
   }
