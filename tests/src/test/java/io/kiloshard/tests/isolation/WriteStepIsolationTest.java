@@ -205,11 +205,75 @@ class WriteStepIsolationTest {
                       connection,
                       "WITH visit AS (UPDATE savings SET visits = 1 RETURNING id) DELETE FROM accounts WHERE id > (SELECT min(-id) FROM visit) AND visits = 7"));
       Polling.waitUntil("the statement waits", TestCluster.getShared()::hasLockWaiter);
+      // This lock proves that the statement has its snapshot, so no later start explains the
+      // result.
+      try (Connection observer = bank.openConnection(0)) {
+        Polling.waitUntil(
+            "the statement has locked a row of another shard",
+            () ->
+                Sql.tryExecuteSql(
+                        observer,
+                        "SELECT FROM savings WHERE id = %d FOR UPDATE NOWAIT"
+                            .formatted(bank.getKey(1)))
+                    .equals("55P03"));
+      }
       executeSql(holder, "UPDATE accounts SET visits = 7 WHERE id = " + bank.getKey(1), "COMMIT");
       statement.get();
 
       assertThat(queryLong(holder, "SELECT count(*) FROM accounts WHERE visits = 7")).isOne();
     }
+  }
+
+  /**
+   * Each writer inserts a row into savings, and then one into accounts, so no snapshot has more new
+   * accounts. The first step takes 400 ms.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT                        | WITH changed AS (UPDATE accounts SET visits = (SELECT count(*) FROM savings WHERE SLOW) RETURNING visits) SELECT max(visits) - count(*) FROM changed
+          SELECT                        | WITH first AS (UPDATE savings SET visits = 1 WHERE SLOW RETURNING 1), second AS (UPDATE accounts SET visits = (SELECT count(*) FROM first) RETURNING visits) SELECT max(visits) - count(*) FROM second
+          UPDATE accounts SET visits = 1 | SELECT max(total) - count(*) FROM accounts, (SELECT count(*) AS total FROM savings WHERE SLOW) first
+          """)
+  void slowStatementSeesSteadyCommitsInOrder(String firstSql, String template) throws Exception {
+    String sql =
+        template.replace(
+            "SLOW", "(id <> %d OR pg_sleep(0.4) IS NOT NULL)".formatted(bank.getKey(0)));
+    var lastKey = new AtomicLong(100_000);
+    bank.runBeside(
+        connection -> {
+          long key = lastKey.incrementAndGet();
+          executeSql(
+              connection,
+              "INSERT INTO savings VALUES (%d, 0)".formatted(key),
+              "INSERT INTO accounts VALUES (%d, 0)".formatted(key));
+          Thread.sleep(10);
+        },
+        1,
+        connection -> {
+          executeSql(connection, "BEGIN", firstSql);
+          assertThat(queryLong(connection, sql)).isNotNegative();
+          executeSql(connection, "COMMIT");
+        });
+  }
+
+  /** The first step lasts longer than a cut can hold commits. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-read-before-write-never-ends.md",
+      withExceptions = SQLException.class)
+  void writeAfterAVerySlowReadEndsWhileItsRowsChange() throws Exception {
+    bank.runBeside(
+        bank::transferBetweenAccounts,
+        1,
+        connection ->
+            executeSql(
+                connection,
+                "SET statement_timeout = '14s'",
+                "UPDATE accounts SET visits = (SELECT count(pg_sleep(5.2)) FROM accounts WHERE id = %d)"
+                    .formatted(bank.getKey(0))));
   }
 
   /** The lock query of a repeated DELETE needs the UPDATE privilege. */
