@@ -53,6 +53,16 @@ public final class BucketRows {
         table.toSql());
   }
 
+  static boolean hasToastedValues(Connection connection, TableName table) throws SQLException {
+    return Queries.queryValue(
+        connection,
+        Boolean.class,
+        "SELECT EXISTS (SELECT FROM "
+            + PARTITIONS_SQL
+            + ", pg_catalog.pg_class c WHERE c.oid = relid AND pg_catalog.pg_relation_size(c.reltoastrelid) > 0)",
+        table.toSql());
+  }
+
   /** The result changes when a rewrite gives the rows of {@code table} other pages. */
   static long queryFileNode(Connection connection, TableName table) throws SQLException {
     return Queries.queryValue(

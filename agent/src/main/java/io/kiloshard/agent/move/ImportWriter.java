@@ -121,11 +121,43 @@ final class ImportWriter implements AutoCloseable {
     return batchCount.get();
   }
 
+  /** Inserts rows in the open transaction of {@code target}. It is repeated after a rollback. */
+  interface RowInserter {
+    void insertRows(Statement target) throws SQLException;
+  }
+
   /** The rows are durable only after {@link #flushCommits}. */
   void copyRows(MovingTable moving, String copySql, byte[] rows) throws SQLException {
+    runInserter(
+        moving,
+        target -> {
+          try {
+            target
+                .getConnection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn(copySql, new ByteArrayInputStream(rows));
+          } catch (IOException e) {
+            throw new SQLException(e);
+          }
+        });
+  }
+
+  /** As {@link #copyRows}, for statements that can exceed {@link #TIMEOUT_SECONDS}. */
+  void insertRows(MovingTable moving, RowInserter inserter) throws SQLException {
+    runInserter(
+        moving,
+        target -> {
+          target.getConnection().setNetworkTimeout(Runnable::run, SCAN_TIMEOUT_MILLIS);
+          inserter.insertRows(target);
+          target.getConnection().setNetworkTimeout(Runnable::run, TIMEOUT_SECONDS * 1000);
+        });
+  }
+
+  private void runInserter(MovingTable moving, RowInserter inserter) throws SQLException {
     writeRows(
         moving,
-        copySql,
+        moving.table().name().toSql(),
         (statement, catalog) -> {
           statement.getConnection().setAutoCommit(false);
           statement.execute(formatSetSearchPath(moving) + "; SET LOCAL synchronous_commit = off");
@@ -135,15 +167,7 @@ final class ImportWriter implements AutoCloseable {
                 "SELECT kiloshard.suspend_generation(?::pg_catalog.regclass)",
                 moving.table().name().toSql());
           }
-          try {
-            statement
-                .getConnection()
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyIn(copySql, new ByteArrayInputStream(rows));
-          } catch (IOException e) {
-            throw new SQLException(e);
-          }
+          inserter.insertRows(statement);
           statement.execute(formatRecordBatch(catalog));
         });
   }

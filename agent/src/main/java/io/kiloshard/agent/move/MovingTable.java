@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.RowHistory;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * @param copiedGeneratedColumns all stored generated columns, if the target might compute another
  *     value for one, because a function can have been replaced or a conversion to text depends on
  *     settings
+ * @param stringColumns those whose base type is bytea, text or varchar
+ * @param byteStringColumns those whose base type is bytea
  */
 record MovingTable(
     Table table,
@@ -39,7 +42,12 @@ record MovingTable(
     Set<String> actionColumns,
     boolean followsReferenceTable,
     boolean hasCascadedDeletes,
-    Set<String> copiedGeneratedColumns) {
+    Set<String> copiedGeneratedColumns,
+    Set<String> stringColumns,
+    Set<String> byteStringColumns) {
+
+  /** The text of 1,600 columns with strings of this length stays below PostgreSQL's 1 GB. */
+  static final int MAX_SHORT_STRING_BYTES = 64 * 1024;
 
   /** Comparing these is much faster than hashing a row, even without an index. */
   private static final Set<Integer> FAST_TYPES =
@@ -77,7 +85,12 @@ record MovingTable(
                       WHERE adrelid = t.oid AND a.attgenerated = 's'
                         AND (adbin::text ~ 'XMLEXPR|:resultcollid [1-9][0-9]* :coerceformat'
                              OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (d.tableoid, d.oid)
-                                           AND refclassid = 'pg_proc'::regclass))))
+                                           AND refclassid = 'pg_proc'::regclass)))),
+             ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                    WHERE attrelid = t.oid
+                      AND typoutput IN ('pg_catalog.byteaout'::regproc, 'pg_catalog.textout'::regproc, 'pg_catalog.varcharout'::regproc)),
+             ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                    WHERE attrelid = t.oid AND typoutput = 'pg_catalog.byteaout'::regproc)
         FROM (SELECT to_regclass(name)::oid, number
             FROM pg_catalog.unnest(?::text[]) WITH ORDINALITY n(name, number)) t(oid, number)
       ORDER BY number
@@ -104,7 +117,9 @@ record MovingTable(
                 readNames(row, 3),
                 row.getBoolean(4),
                 row.getBoolean(5),
-                readNames(row, 6)));
+                readNames(row, 6),
+                readNames(row, 7),
+                readNames(row, 8)));
       }
       return described;
     }
@@ -135,6 +150,27 @@ record MovingTable(
               return inexactColumns.contains(name) ? ExactText.formatExactValue(column) : column;
             })
         .collect(Collectors.joining(", "));
+  }
+
+  /** As {@link #formatExactValues} for all columns, with a digest in place of a long string. */
+  String formatChecksumValues() {
+    return table.columns().stream()
+        .map(Column::name)
+        .map(
+            name ->
+                stringColumns.contains(name)
+                    ? "CASE WHEN %s > %d THEN pg_catalog.md5(t.%s) ELSE t.%3$s::pg_catalog.text END"
+                        .formatted(
+                            formatLength(name),
+                            MAX_SHORT_STRING_BYTES,
+                            SqlText.quoteIdentifier(name))
+                    : formatExactValues(List.of(name)))
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Returns an expression for the bytes in one of {@link #stringColumns}. It reads no TOAST. */
+  static String formatLength(String columnName) {
+    return "pg_catalog.octet_length(t." + SqlText.quoteIdentifier(columnName) + ")";
   }
 
   /** {@code identity} names the columns whose old values the stream has. */

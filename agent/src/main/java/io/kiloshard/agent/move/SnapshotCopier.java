@@ -2,7 +2,6 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import java.io.ByteArrayOutputStream;
@@ -123,8 +122,9 @@ final class SnapshotCopier {
       ImportWriter writer,
       ExecutorService executor)
       throws SQLException, InterruptedException, ExecutionException {
+    boolean mayHaveLargeRows = new LargeRows(source, moving).mayExist();
     if (condition != null) {
-      readRows(source, moving, " AND " + condition, writer, executor);
+      readRows(source, moving, " AND " + condition, mayHaveLargeRows, writer, executor);
       source.rollback(start);
     } else {
       TableName name = moving.table().name();
@@ -135,6 +135,7 @@ final class SnapshotCopier {
             source,
             moving,
             BucketRows.formatPageRange(page, page + PAGES_PER_STATEMENT),
+            mayHaveLargeRows,
             writer,
             executor);
         source.rollback(start);
@@ -147,25 +148,32 @@ final class SnapshotCopier {
     writeBatches(moving, 0, writer, executor);
   }
 
-  /** Buffers the rows of the buckets that also match {@code conditionSuffix}. */
+  /**
+   * Buffers the rows of the buckets that also match {@code conditionSuffix}, and writes the large
+   * ones.
+   */
   private void readRows(
       Connection source,
       MovingTable moving,
       String conditionSuffix,
+      boolean mayHaveLargeRows,
       ImportWriter writer,
       ExecutorService executor)
       throws SQLException, InterruptedException, ExecutionException {
-    Table table = moving.table();
+    String selection = BucketRows.formatSelection(moving.table(), buckets) + conditionSuffix;
+    if (mayHaveLargeRows) {
+      var largeRows = new LargeRows(source, moving);
+      copiedRowCount.addAndGet(largeRows.copyRows(selection, writer));
+      selection += " AND NOT " + largeRows.formatCondition();
+    }
     CopyOut rows =
         source
             .unwrap(PGConnection.class)
             .getCopyAPI()
             .copyOut(
-                "COPY (SELECT %s %s%s) TO STDOUT"
+                "COPY (SELECT %s %s) TO STDOUT"
                     .formatted(
-                        moving.formatExactValues(moving.listCopiedColumnNames()),
-                        BucketRows.formatSelection(table, buckets),
-                        conditionSuffix));
+                        moving.formatExactValues(moving.listCopiedColumnNames()), selection));
     for (byte[] row = rows.readFromCopy(); row != null; row = rows.readFromCopy()) {
       bufferedRows.add(row);
       bufferedBytes += row.length;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.routing.BucketSet;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -81,8 +80,7 @@ record TableChecksums(
   private Checksum computeChecksum(
       Connection connection, @Nullable Savepoint start, MovingTable moving)
       throws SQLException, InterruptedException {
-    String values =
-        moving.formatExactValues(moving.table().columns().stream().map(Column::name).toList());
+    String values = moving.formatChecksumValues();
     String selection = BucketRows.formatSelection(moving.table(), buckets);
     long pageCount = BucketRows.countPages(connection, moving.table().name());
     Checksum total = Checksum.EMPTY;

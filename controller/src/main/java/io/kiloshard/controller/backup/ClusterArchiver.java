@@ -160,6 +160,10 @@ final class ClusterArchiver implements AutoCloseable {
     for (ShardInfo shard : List.copyOf(archivers.keySet())) {
       if (!routing.shards().contains(shard)) {
         Objects.requireNonNull(archivers.remove(shard)).close();
+        // A round can have created the slot again since the removal dropped it.
+        if (routing.shards().stream().noneMatch(other -> other.id() == shard.id())) {
+          BackupSlots.tryDropSlot(config, shard);
+        }
       }
     }
     for (ShardInfo shard : routing.shards()) {

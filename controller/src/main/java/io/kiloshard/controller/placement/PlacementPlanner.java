@@ -214,7 +214,9 @@ public final class PlacementPlanner {
     int bestBucket = -1;
     int bestTargetId = -1;
     double bestUtilization = getUtilization(sourceId) - computeMinGain() / getCapacity(sourceId);
-    for (int bucket : listBuckets(sourceId).toArray()) {
+    // A move of the home bucket would change the OIDs that clients see.
+    for (int bucket :
+        listBuckets(sourceId).filter(other -> other != Buckets.HOME_BUCKET).toArray()) {
       int targetId =
           requiredTargetId.isEmpty()
               ? findTarget(bucket).orElse(sourceId)

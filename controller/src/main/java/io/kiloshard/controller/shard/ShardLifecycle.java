@@ -1,5 +1,6 @@
 package io.kiloshard.controller.shard;
 
+import io.kiloshard.controller.backup.BackupSlots;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.core.catalog.Catalog;
@@ -151,6 +152,7 @@ public final class ShardLifecycle {
       if (isDrained(table, shard.id())
           && !mayHaveWriter(shard)
           && !mayHoldNeededDecision(table, shard.id())) {
+        BackupSlots.tryDropSlot(config, shard);
         state.updateTable(current -> current.withoutShard(shard.id()));
         LOG.info("Removed shard {}", shard.name());
       }

@@ -82,6 +82,17 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void keepsTheHomeBucketOnItsShard() {
+    double[] counts = new double[Buckets.COUNT];
+    counts[Buckets.HOME_BUCKET] = counts[2] = 50_000;
+
+    assertThat(
+            planRebalance(createTable(2, 0), new ClusterLoad(counts, 60, Map.of()))
+                .targetsByBucket())
+        .isEqualTo(Map.of(2, 1));
+  }
+
+  @Test
   void givesASlowShardLessAndIgnoresNoise() {
     RoutingTable table = createTable(4, 0);
     ClusterLoad load =

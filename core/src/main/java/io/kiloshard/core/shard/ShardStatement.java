@@ -105,8 +105,12 @@ public record ShardStatement(
     return new ShardStatement(sql, filteredSql, parameterTypes, access, writeScope, effects, text);
   }
 
+  public ShardStatement withBucketFilter(@Nullable String text) {
+    return new ShardStatement(sql, text, parameterTypes, access, writeScope, effects, lateralSql);
+  }
+
   public ShardStatement withoutBucketFilter() {
-    return new ShardStatement(sql, null, parameterTypes, access, writeScope, effects, lateralSql);
+    return withBucketFilter(null);
   }
 
   public ShardStatement withEffects(Effects newEffects) {

@@ -144,6 +144,9 @@ record CatalogAccess(ShardGateway gateway) {
 
   /** See {@link TableDrainStep}. */
   CompletableFuture<?> drainTables(List<Integer> shardIds, List<TableName> tables) {
+    if (tables.isEmpty() || shardIds.size() == 1) {
+      return CompletableFuture.allOf();
+    }
     return gateway
         .executeOnShards(
             shardIds,

@@ -8,14 +8,19 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.unique.ClaimRepair;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
+import io.kiloshard.proxy.engine.unique.ConcurrentClaimFill;
 import io.kiloshard.proxy.engine.unique.Revocations;
+import io.kiloshard.proxy.routing.DeadlockRetry;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.Placement;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -24,46 +29,68 @@ import java.util.function.Predicate;
  * catalog.
  */
 record ClaimTables(CatalogAccess access) {
+  /** The wait holds the catalog lock, which the awaited transaction can need. */
+  private static final long MAX_WRITER_WAIT_MILLIS = 60_000;
+
   /**
    * Creates each of {@code names} that does not exist by {@code applyChange}, and fills them all.
+   * With {@code isConcurrent}, writes wait only for the last changes of a new one's table.
    */
   CompletableFuture<Void> rebuildTables(
       Set<TableName> names,
+      boolean isConcurrent,
       Function<DdlStatement.SchemaChange, CompletableFuture<Result>> applyChange) {
     var changes = new ArrayList<DdlStatement.SchemaChange>();
     if (!names.isEmpty() && getCatalog().findTable(Revocations.TABLE_NAME).isEmpty()) {
       changes.add(
           createChange(Revocations.CREATE_TABLE, Revocations.TABLE_NAME, Revocations.SHARD_KEY));
     }
-    names.stream()
-        .filter(name -> getCatalog().findTable(name).isEmpty())
-        .forEach(
-            name ->
-                changes.add(
-                    createChange(ClaimStore.formatCreateTable(name), name, ClaimStore.SHARD_KEY)));
+    List<TableName> newNames =
+        names.stream().filter(name -> getCatalog().findTable(name).isEmpty()).toList();
+    newNames.forEach(
+        name ->
+            changes.add(
+                createChange(ClaimStore.formatCreateTable(name), name, ClaimStore.SHARD_KEY)));
     return Futures.runSequentially(changes, applyChange::apply)
-        .thenCompose(_ -> refillTables(key -> names.contains(key.claims())));
+        .thenCompose(
+            _ ->
+                visitKeys(
+                    key -> names.contains(key.claims()),
+                    (table, key) ->
+                        isConcurrent && newNames.contains(key.claims())
+                            ? fillConcurrently(table, key)
+                            : refillTable(table, key, this::claimAllRows)));
   }
 
   /** Replaces the claims of the keys that match {@code filter}. Writes of their tables wait. */
   CompletableFuture<Void> refillTables(Predicate<GlobalUniqueKey> filter) {
-    return refillTables(filter, store -> store.claimExistingRows(access.gateway()));
+    return visitKeys(
+        filter,
+        (table, key) ->
+            drainTables(List.of(table.name(), key.claims()))
+                .thenCompose(_ -> refillTable(table, key, this::claimAllRows)));
   }
 
   /** Replaces all claims. A row of {@code oldBuckets} gets none if another row has its key. */
   CompletableFuture<Void> refillAfterDataLoss(BucketSet oldBuckets) {
-    return refillTables(
-        _ -> true, store -> new ClaimRepair(store, access.gateway()).claimRows(oldBuckets));
+    return visitKeys(
+        _ -> true,
+        (table, key) ->
+            refillTable(
+                table,
+                key,
+                store -> new ClaimRepair(store, access.gateway()).claimRows(oldBuckets)));
   }
 
-  private CompletableFuture<Void> refillTables(
-      Predicate<GlobalUniqueKey> filter, Function<ClaimStore, CompletableFuture<Void>> claimRows) {
+  private CompletableFuture<Void> visitKeys(
+      Predicate<GlobalUniqueKey> filter,
+      BiFunction<Table, GlobalUniqueKey, CompletableFuture<?>> action) {
     return Futures.runSequentially(
         getCatalog().tables(),
         table ->
             Futures.runSequentially(
                 table.globalUniqueKeys().stream().filter(filter).toList(),
-                key -> refillTable(table, key, claimRows)));
+                key -> action.apply(table, key)));
   }
 
   private static DdlStatement.SchemaChange createChange(
@@ -74,10 +101,47 @@ record ClaimTables(CatalogAccess access) {
 
   private CompletableFuture<?> refillTable(
       Table table, GlobalUniqueKey key, Function<ClaimStore, CompletableFuture<Void>> claimRows) {
-    return executeOnMembers("LOCK TABLE " + table.name().toSql() + " IN SHARE MODE")
+    return lockTable(table)
         .thenCompose(_ -> SnapshotRules.requireCurrentRows(access.gateway(), table.name()))
         .thenCompose(_ -> executeOnMembers("TRUNCATE " + key.claims().toSql()))
         .thenCompose(_ -> claimRows.apply(new ClaimStore(getCatalog(), table, key)));
+  }
+
+  private CompletableFuture<Void> claimAllRows(ClaimStore store) {
+    return store.claimExistingRows(access.gateway());
+  }
+
+  private CompletableFuture<?> fillConcurrently(Table table, GlobalUniqueKey key) {
+    ShardGateway gateway = access.gateway();
+    if (gateway.hasSingleSnapshot()) {
+      return refillTable(table, key, this::claimAllRows);
+    }
+    var fill = new ConcurrentClaimFill(new ClaimStore(getCatalog(), table, key), gateway);
+    return access
+        .pinOwners(BucketSet.ALL)
+        .thenCompose(_ -> fill.catchUp())
+        .thenCompose(
+            _ ->
+                TableWait.awaitHolders(
+                    gateway, table.name(), TableWait.Holders.WRITERS, MAX_WRITER_WAIT_MILLIS))
+        .thenCompose(_ -> fill.catchUp())
+        .thenCompose(
+            _ ->
+                DeadlockRetry.runAttempts(
+                    gateway,
+                    () ->
+                        drainTables(List.of(table.name()))
+                            .thenCompose(_ -> lockTable(table))
+                            .thenApply(_ -> Result.ofCommand("LOCK TABLE"))))
+        .thenCompose(_ -> fill.finishFill());
+  }
+
+  private CompletableFuture<?> drainTables(List<TableName> names) {
+    return access.drainTables(getCatalog().shardIds(), names);
+  }
+
+  private CompletableFuture<?> lockTable(Table table) {
+    return executeOnMembers("LOCK TABLE " + table.name().toSql() + " IN SHARE MODE");
   }
 
   private CompletableFuture<?> executeOnMembers(String sql) {

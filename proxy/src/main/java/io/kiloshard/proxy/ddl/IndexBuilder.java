@@ -158,7 +158,7 @@ final class IndexBuilder {
                 .thenCompose(
                     definition ->
                         new SchemaChanger(access, context, catalog)
-                            .applyChange(rename, List.of(definition))));
+                            .applyChange(rename, List.of(definition), /* isConcurrent= */ true)));
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -59,14 +60,42 @@ final class IndexDropper {
 
   CompletableFuture<Result> dropIndex() {
     ShardGateway gateway = context.getGateway();
-    return DeadlockRetry.runAttempts(
-            gateway, () -> engine.changeCatalog(gateway, context.getSettings(), this::removeIndex))
+    return awaitLongTransactions()
+        .thenCompose(
+            _ ->
+                DeadlockRetry.runAttempts(
+                    gateway,
+                    () -> engine.changeCatalog(gateway, context.getSettings(), this::removeIndex)))
         .thenCompose(
             result -> {
               TableName name = hiddenName;
               return name == null
                   ? CompletableFuture.completedFuture(result)
                   : dropHiddenIndex(name).thenApply(_ -> Result.ofCommand("DROP INDEX"));
+            });
+  }
+
+  /** Keeps the exclusive lock for the drop of a global key or a global index short. */
+  private CompletableFuture<?> awaitLongTransactions() {
+    Catalog catalog = context.getGateway().getCatalog();
+    Table table =
+        SchemaChanger.findIndexedTable(catalog, statement.indexName(), context.getSearchPath())
+            .orElse(null);
+    if (table == null
+        || !isGlobal(catalog, table.name().schema(), statement.indexName().getLast())) {
+      return CompletableFuture.allOf();
+    }
+    return TableWait.awaitHolders(
+            context.getGateway(),
+            table.name(),
+            TableWait.Holders.READERS_AND_WRITERS,
+            MoveWait.getLockTimeoutMillis(context))
+        .thenAccept(
+            hasEnded -> {
+              if (!hasEnded) {
+                throw new SqlException(
+                    SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+              }
             });
   }
 

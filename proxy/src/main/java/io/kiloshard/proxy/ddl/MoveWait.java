@@ -46,10 +46,9 @@ final class MoveWait {
 
   private MoveWait(QueryContext context) {
     gateway = context.getGateway().withoutTransaction().withoutValidation();
-    long lockTimeoutMillis = getLockTimeoutMillis(context);
     timeoutMillis =
         Math.min(
-            lockTimeoutMillis == 0 ? Long.MAX_VALUE : lockTimeoutMillis,
+            getLockTimeoutMillis(context),
             context.getGateway().hasWritten() ? WRITER_TIMEOUT_MILLIS : Long.MAX_VALUE);
   }
 
@@ -76,10 +75,13 @@ final class MoveWait {
     };
   }
 
-  private static long getLockTimeoutMillis(QueryContext context) {
-    return DurationSyntax.parseDuration(
-            context.getSettings().getValues().getOrDefault("lock_timeout", "0"), "ms")
-        .orElse(0);
+  /** Returns the session's {@code lock_timeout}, or {@link Long#MAX_VALUE} if it has none. */
+  static long getLockTimeoutMillis(QueryContext context) {
+    long millis =
+        DurationSyntax.parseDuration(
+                context.getSettings().getValues().getOrDefault("lock_timeout", "0"), "ms")
+            .orElse(0);
+    return millis == 0 ? Long.MAX_VALUE : millis;
   }
 
   private void pollShards() {

@@ -69,6 +69,12 @@ final class SchemaChanger {
    */
   CompletableFuture<Result> applyChange(
       DdlStatement.SchemaChange change, List<String> replayStatements) {
+    return applyChange(change, replayStatements, /* isConcurrent= */ false);
+  }
+
+  /** With {@code isConcurrent}, the claims of a new global key are filled beside writes. */
+  CompletableFuture<Result> applyChange(
+      DdlStatement.SchemaChange change, List<String> replayStatements, boolean isConcurrent) {
     var outdatedClaims = new HashSet<TableName>();
     String guardedSql = TriggerGuard.addGuard(change.sql(), catalog, searchPath);
     if (!guardedSql.equals(change.sql())) {
@@ -82,7 +88,8 @@ final class SchemaChanger {
                     .thenCompose(
                         _ ->
                             new ClaimTables(access)
-                                .rebuildTables(outdatedClaims, this::applyInternalChange))
+                                .rebuildTables(
+                                    outdatedClaims, isConcurrent, this::applyInternalChange))
                     .thenApply(_ -> result));
   }
 
@@ -159,8 +166,7 @@ final class SchemaChanger {
   /** A writer locks a table and its claim tables in either order, so they are drained together. */
   private CompletableFuture<?> drainTargets(DdlStatement.SchemaChange change, ShardSchema before) {
     if (change.kind() == ChangeKind.CREATE_TABLE
-        || change.kind() == ChangeKind.VALIDATE_CONSTRAINT
-        || catalog.shardIds().size() == 1) {
+        || change.kind() == ChangeKind.VALIDATE_CONSTRAINT) {
       return CompletableFuture.allOf();
     }
     var tables = new LinkedHashSet<TableName>();
@@ -171,14 +177,34 @@ final class SchemaChanger {
                 catalog
                     .resolveTable(name, searchPath)
                     .ifPresent(table -> tables.add(table.name())));
+    LockedTables.listDroppedIndexNames(change.sql())
+        .forEach(
+            name ->
+                findIndexedTable(catalog, name, searchPath)
+                    .ifPresent(table -> tables.add(table.name())));
     for (TableName name : List.copyOf(tables)) {
       catalog
           .findTable(name)
           .ifPresent(table -> table.globalUniqueKeys().forEach(key -> tables.add(key.claims())));
     }
-    return tables.isEmpty()
-        ? CompletableFuture.allOf()
-        : access.drainTables(catalog.shardIds(), List.copyOf(tables));
+    return access.drainTables(catalog.shardIds(), List.copyOf(tables));
+  }
+
+  /** Returns the table of the index with the possibly qualified {@code indexName}. */
+  static Optional<Table> findIndexedTable(
+      Catalog catalog, List<String> indexName, List<String> searchPath) {
+    String name = indexName.getLast();
+    return (indexName.size() > 1 ? List.of(indexName.get(indexName.size() - 2)) : searchPath)
+        .stream()
+            .flatMap(
+                schema ->
+                    catalog.tables().stream().filter(table -> table.name().schema().equals(schema)))
+            .filter(
+                table ->
+                    table.indexes().stream().anyMatch(index -> index.name().equals(name))
+                        || table.globalUniqueKeys().stream()
+                            .anyMatch(key -> key.name().equals(name)))
+            .findFirst();
   }
 
   private String substituteTime(String sql, ShardSchema before) {

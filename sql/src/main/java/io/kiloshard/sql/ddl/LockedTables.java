@@ -23,6 +23,20 @@ public final class LockedTables {
     } else {
       return List.of();
     }
+    return parseNames(cursor);
+  }
+
+  /** As {@link #listNames}, for the indexes of a DROP INDEX. */
+  public static List<List<String>> listDroppedIndexNames(String sql) {
+    var cursor = new TokenCursor(sql);
+    if (!cursor.acceptTokens("drop", "index")) {
+      return List.of();
+    }
+    cursor.acceptTokens("if", "exists");
+    return parseNames(cursor);
+  }
+
+  private static List<List<String>> parseNames(TokenCursor cursor) {
     var names = new ArrayList<List<String>>();
     do {
       cursor.acceptTokens("only");

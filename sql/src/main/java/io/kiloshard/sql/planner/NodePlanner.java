@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.LockedRows;
 import io.kiloshard.sql.analysis.ReferenceEntries;
@@ -29,6 +30,7 @@ import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.rewrite.TimeDefaults;
 import io.kiloshard.sql.rewrite.TimeTextGuard;
 import io.kiloshard.sql.rewrite.UntypedKeys;
+import io.kiloshard.sql.rewrite.WhereClauses;
 import io.kiloshard.sql.rewrite.WriteGuard;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
@@ -207,7 +209,9 @@ record NodePlanner(StatementPlanner planner) {
     var effects = new EffectAnalyzer(analysis);
     var query =
         new ShardQuery(
-            effects.addLateralSql(invalidation.createStatement(routing.access(), sql, types)),
+            effects
+                .addLateralSql(invalidation.createStatement(routing.access(), sql, types))
+                .withBucketFilter(filterUnindexedScan(analysis, types.length + 1)),
             routing.buckets(),
             types,
             null);
@@ -217,6 +221,31 @@ record NodePlanner(StatementPlanner planner) {
         isQuery && routing.access() != Access.READ,
         isQuery && analysis.routineCalls().readsLatestRows(),
         isQuery && readsSettings(analysis));
+  }
+
+  /**
+   * Returns the statement with a bucket filter if it must scan its table for one key, or null. Its
+   * other conditions could fail on the outdated rows of a moving bucket.
+   */
+  private static @Nullable String filterUnindexedScan(Analysis analysis, int filterParameter) {
+    Block root = analysis.root();
+    if (root.getSources().size() != 1
+        || root.getSubtreeSources().size() != 1
+        || root.getStatement() instanceof Insert) {
+      return null;
+    }
+    Source source = root.getSources().getFirst();
+    Table table = source.getTable();
+    return table == null
+            || !source.isDistributed()
+            || source.getFilters().size() < 2
+            || source.getConstraint().equals(BucketConstraint.ALL)
+            || table.indexes().stream()
+                .map(index -> index.getColumnNames().getFirst())
+                .anyMatch(name -> name.equals(table.shardKey()) || name.equals(table.routingId()))
+        ? null
+        : WhereClauses.restrictStatement(
+            analysis, source, source.formatBucketFilter(filterParameter));
   }
 
   private static boolean readsSettings(Analysis analysis) {

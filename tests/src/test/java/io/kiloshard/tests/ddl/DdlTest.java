@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -271,14 +273,99 @@ class DdlTest {
         .isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(value = CONCURRENT_INDEX_JOURNAL, withExceptions = AssertionError.class)
-  void concurrentDropOfAGlobalKeyBlocksNoWrite() throws Exception {
-    checkConcurrentDrop(
-        "dropped_global",
-        "CREATE UNIQUE INDEX dropped_global_index ON dropped_global (v)",
-        false,
-        "success");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UNIQUE INDEX dropped_global_index ON dropped_global (v)",
+        "INDEX dropped_global_index ON dropped_global (v, k) WITH (global = true)"
+      })
+  void concurrentDropOfAGlobalIndexBlocksNoWriteWhileItWaits(String definition) throws Exception {
+    String dropSql = "DROP INDEX CONCURRENTLY dropped_global_index";
+    Sql.executeSql(
+        first,
+        "DROP TABLE IF EXISTS dropped_global",
+        "CREATE TABLE dropped_global (k int PRIMARY KEY, v int NOT NULL) WITH (shard_key = 'k')",
+        "INSERT INTO dropped_global VALUES (1, 1)",
+        "CREATE " + definition);
+    CompletableFuture<String> drop;
+    try (Connection holder = cluster.openConnection(0);
+        Connection writer = cluster.openConnection(0)) {
+      Sql.executeSql(holder, "BEGIN", "UPDATE dropped_global SET v = 3 WHERE k = 1");
+      Sql.executeSql(writer, "SET lock_timeout = '1s'");
+      drop = startStatement(dropSql);
+      Sql.assertSqlState("55P03", writer, dropSql);
+
+      Sql.executeSql(
+          writer, "INSERT INTO dropped_global SELECT n, -n FROM generate_series(2, 20) n");
+      assertThat(drop).isNotDone();
+      Sql.executeSql(holder, "COMMIT");
+    }
+
+    assertThat(drop.get()).isEqualTo("success");
+    assertThat(
+            queryEachShard("SELECT indexname FROM pg_indexes WHERE tablename = 'dropped_global'"))
+        .containsOnly("dropped_global_pkey");
+    Sql.executeSql(first, "UPDATE dropped_global SET v = 0");
+  }
+
+  /** The keys 1 to 50 exist before the build, which overlaps the transaction of {@code heldSql}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE filled SET v = 0 WHERE k = 1                                                   | success
+          SAVEPOINT s; DELETE FROM filled WHERE k = 1; INSERT INTO filled VALUES (%1$d, 1)      | success
+          INSERT INTO filled VALUES (%1$d, 1)                                                   | 23505
+          INSERT INTO filled VALUES (%1$d, 1); COMMIT; BEGIN; DELETE FROM filled WHERE k = 1    | success
+          INSERT INTO filled VALUES (%1$d, 1); COMMIT; BEGIN; DELETE FROM filled WHERE k = %1$d | success
+          INSERT INTO filled VALUES (%1$d, 1); COMMIT; BEGIN; DELETE FROM filled WHERE k = 0    | 23505
+          """)
+  void concurrentBuildClaimsTheRowsThatChangeDuringItsFill(String heldSql, String expectedOutcome)
+      throws Exception {
+    Sql.executeSql(
+        first,
+        "DROP TABLE IF EXISTS filled",
+        "CREATE TABLE filled (k int PRIMARY KEY, v int) WITH (shard_key = 'k')",
+        "INSERT INTO filled SELECT n, n FROM generate_series(1, 50) n");
+    // A duplicate on the shard of key 1 would fail in that shard's own index.
+    int otherShardKey =
+        Integer.parseInt(
+            queryEachShard("SELECT max(k) FROM public.filled HAVING min(k) > 1").getFirst());
+    Sql.executeSql(first, "DELETE FROM filled WHERE k = " + otherShardKey);
+    CompletableFuture<String> build;
+    try (Connection shard = cluster.openShardConnection("shard-0");
+        Connection holder = cluster.openConnection(0);
+        Connection writer = cluster.openConnection(0)) {
+      Sql.executeSql(shard, "BEGIN", "SELECT FROM kiloshard.catalog FOR UPDATE");
+      build = startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON filled (v)");
+      Polling.waitUntil(
+          "the shards have built their indexes",
+          () ->
+              !queryEachShard(
+                      "SELECT 1 FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted")
+                  .isEmpty());
+      Sql.executeSql(holder, ("BEGIN; " + heldSql.formatted(otherShardKey)).split("; "));
+      Sql.executeSql(shard, "COMMIT");
+      assertThatThrownBy(() -> build.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+      Sql.executeSql(
+          writer,
+          "SET lock_timeout = '2s'",
+          "INSERT INTO filled SELECT n, n FROM generate_series(101, 110) n",
+          "UPDATE filled SET v = -v WHERE k = 101");
+      Sql.executeSql(holder, "COMMIT");
+    }
+
+    assertThat(build.get()).isEqualTo(expectedOutcome);
+    if (expectedOutcome.equals("success")) {
+      for (List<String> row : Sql.queryRows(second, "SELECT k, v FROM filled")) {
+        assertThat(Sql.queryRows(second, "SELECT k, v FROM filled WHERE v = " + row.getLast()))
+            .containsExactly(row);
+        Sql.assertSqlState(
+            "23505", second, "INSERT INTO filled VALUES (-1, " + row.getLast() + ")");
+      }
+    }
   }
 
   @Test

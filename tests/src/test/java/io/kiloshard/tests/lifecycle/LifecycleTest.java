@@ -226,7 +226,10 @@ class LifecycleTest {
       assertThat(Sql.queryString(server, "SHOW max_slot_wal_keep_size")).isEqualTo("8GB");
       cluster.runCommand("bucket", "move", "5", "--to", "external");
       assertThat(hasAllRows()).isTrue();
+      // Archiving creates this slot.
+      executeSql(server, "SELECT pg_create_physical_replication_slot('kiloshard_backup', true)");
       cluster.runCommand("shard", "remove", "external");
+      assertThat(Sql.queryRows(server, "SELECT slot_name FROM pg_replication_slots")).isEmpty();
     }
     assertThat(hasAllRows()).isTrue();
   }

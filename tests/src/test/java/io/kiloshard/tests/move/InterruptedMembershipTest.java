@@ -24,7 +24,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.util.PGobject;
 
 /** Each test adds shard-1 to a cluster of one shard, and removes it. */
@@ -340,14 +339,19 @@ class InterruptedMembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-row-text-exceeds-limit.md",
-      withExceptions = AssertionError.class)
   void movesARowWhoseTextExceedsOneGigabyte() throws Exception {
     Sql.executeSql(
         connection,
-        "CREATE TABLE videos (id int PRIMARY KEY, content bytea COMPRESSION lz4)",
-        "INSERT INTO videos SELECT 1, repeat(repeat('a', 1000), size)::bytea FROM generate_series(540000, 540000) size");
+        """
+        CREATE TABLE videos (id int PRIMARY KEY GENERATED ALWAYS AS IDENTITY, content bytea COMPRESSION lz4,
+                             captions varchar, title text, tags int[])""",
+        """
+        INSERT INTO videos (content, captions, title, tags)
+        SELECT repeat(repeat('a', 1000), size)::bytea, repeat('\\é', size * 2), 'first', '{1}'::int[]
+          FROM unnest('{540000,1}'::int[]) size""");
+    String summaryQuery =
+        "SELECT id, length(content), md5(captions), title, tags FROM videos ORDER BY id";
+    List<List<String>> expectedRows = Sql.queryRows(connection, summaryQuery);
     cluster.runCommand("shard", "add", "--no-rebalance");
     var move = startCommand("bucket", "move", "0", "--to", "shard-1");
     try {
@@ -356,6 +360,9 @@ class InterruptedMembershipTest {
           () -> move.isDone() || cluster.getStatus().toString().contains("invalid memory alloc"));
 
       assertThat(move).isDone();
+      assertThat(move.join().exitCode()).isZero();
+      assertThat(Sql.queryRows(connection, summaryQuery)).hasSize(2).isEqualTo(expectedRows);
+      assertThat(cluster.queryShards("SELECT FROM pg_largeobject_metadata")).isEmpty();
     } finally {
       Sql.executeSql(connection, "DROP TABLE videos");
       move.join();

@@ -376,9 +376,6 @@ class SchemaChangeDuringMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-second-copy-causes-errors.md",
-      withExceptions = AssertionError.class)
   void evaluatesNoConditionOfOneBucketOnOutdatedRows() throws SQLException {
     Sql.executeSql(
         connection,
@@ -392,10 +389,12 @@ class SchemaChangeDuringMoveTest {
             2 + sourceIndex);
     moveUntilCleanup();
     Sql.executeSql(connection, "DELETE FROM items");
+    Sql.executeSql(connection, "INSERT INTO items VALUES (" + key + ", 'a')");
+    String condition = " WHERE 'a' ~ pattern AND id = " + key;
 
-    assertThat(
-            Sql.tryExecuteSql(connection, "SELECT FROM items WHERE 'a' ~ pattern AND id = " + key))
-        .isEqualTo("success");
+    assertThat(countRows("items" + condition)).isOne();
+    assertThat(Sql.executeUpdate(connection, "UPDATE items SET pattern = '.'" + condition)).isOne();
+    assertThat(Sql.executeUpdate(connection, "DELETE FROM items" + condition)).isOne();
   }
 
   @Test
@@ -609,6 +608,25 @@ class SchemaChangeDuringMoveTest {
     assertThat(Sql.executeUpdate(connection, insert.formatted("NEW", "NOTHING"))).isZero();
     assertThat(Sql.queryRows(connection, "SELECT email, visits FROM users ORDER BY email"))
         .containsExactly(List.of("kept", "0"), List.of("new", "1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-upsert-updates-outdated-copy.md",
+      withExceptions = AssertionError.class)
+  void skipsAConflictOfAnUnknownKeyWithAnOwnedRowBesideACopy() throws SQLException {
+    String insert =
+        "INSERT INTO users VALUES (%d, 'OWNED') ON CONFLICT (email) DO NOTHING"
+            .formatted(findKeyOnShard(1 - sourceIndex));
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE users (id int, email text UNIQUE) WITH (shard_key = 'id')",
+        "CREATE FUNCTION lower_email() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.email = lower(NEW.email); RETURN NEW; END'",
+        "CREATE TRIGGER lower_email BEFORE INSERT ON users FOR EACH ROW EXECUTE FUNCTION lower_email()",
+        insert);
+    moveUntilImportOf("z.last");
+
+    assertThat(Sql.tryExecuteSql(connection, insert)).isEqualTo("success");
   }
 
   @Test

@@ -218,23 +218,39 @@ public final class ClaimStore {
       ShardGateway gateway,
       BucketSet buckets,
       Function<List<Claim>, CompletableFuture<Void>> action) {
+    return visitRows(gateway, buckets, _ -> "true", action);
+  }
+
+  /** Visits only the rows {@code t} that match the condition for their shard's buckets. */
+  CompletableFuture<Void> visitRows(
+      ShardGateway gateway,
+      BucketSet buckets,
+      Function<BucketSet, String> conditionFactory,
+      Function<List<Claim>, CompletableFuture<Void>> action) {
     if (buckets.isEmpty()) {
       return completedFuture(null);
     }
-    String query =
-        "SELECT %s, %s FROM %s t"
-            .formatted(
-                sql.formatKeyColumns("t"), KeySql.formatShardKey(table, "t"), table.name().toSql());
-    var statement =
-        new ShardStatement(
-            query, query + " WHERE " + table.formatBucketFilter("t", 1), new int[0], Access.READ);
     return gateway
-        .scatterCall(buckets, _ -> new ShardCall(statement, Parameters.EMPTY))
+        .scatterCall(buckets, share -> createScan(conditionFactory.apply(share)))
         .thenCompose(
             replies ->
                 Results.consumeBatches(
                     concatenateReplies(replies), rows -> action.apply(decodeClaims(rows))))
         .thenRun(() -> {});
+  }
+
+  private ShardCall createScan(String condition) {
+    String query =
+        "SELECT %s, %s FROM %s t WHERE %s"
+            .formatted(
+                sql.formatKeyColumns("t"),
+                KeySql.formatShardKey(table, "t"),
+                table.name().toSql(),
+                condition);
+    return new ShardCall(
+        new ShardStatement(
+            query, query + " AND " + table.formatBucketFilter("t", 1), new int[0], Access.READ),
+        Parameters.EMPTY);
   }
 
   private static List<Claim> decodeClaims(RowBatch rows) {
@@ -244,7 +260,7 @@ public final class ClaimStore {
         .toList();
   }
 
-  private CompletableFuture<Void> claimBatch(ShardGateway gateway, List<Claim> claims) {
+  CompletableFuture<Void> claimBatch(ShardGateway gateway, List<Claim> claims) {
     return claimWrittenKeys(gateway, claims)
         .thenAccept(
             duplicate -> {
