@@ -16,9 +16,21 @@ one shard alone, where the rename failed, so it gets a plain DROP.
 
 **Tests.** `DdlTest.concurrentDropBlocksNoWrite`, `concurrentDropRemovesAnInvalidIndexOfOneShard` and `concurrentDropKeepsAnIndexThatAConstraintNeeds`.
 
+## Global keys and global indexes
+
+**Symptom.** CREATE UNIQUE INDEX CONCURRENTLY without the shard key filled its claims under a SHARE lock, which took 6.4 s for 600,000 rows. The drop of such a key, or of a global index, still locked its table at once.
+
+**Fix of the build.** `ConcurrentClaimFill` runs in the transaction that publishes the key, so no client sees a partial claim table, and a failure leaves nothing. Each pass records every shard's oldest running transaction,
+and the next claims only the rows with a later `xmin`. A row whose key has another row's claim is remembered, since either can be gone by then. The last pass has the SHARE lock, and claims the
+changed and the remembered rows as a write does. So every row then owns its claim, or the statement gets `23505`.
+
+**Fix of the drop.** `TableWait` polls `pg_locks` until the table's long transactions have ended, and the plain DROP then drains the short ones. The build does both before its lock too.
+
+**Rejected.** A catalog state in which writers take claims and lookups ignore them needs no lock. But a dead proxy would leave a hidden key that rejects rows, and a snapshot from during the fill would trust its claims.
+
+**Tests.** `DdlTest.concurrentBuildClaimsTheRowsThatChangeDuringItsFill` and `concurrentDropOfAGlobalIndexBlocksNoWriteWhileItWaits`.
+
 ## Still open
 
-- The index of a global unique key or a global index has internal tables and triggers, whose removal locks exclusively. It still gets a plain DROP, as does the index of a replica identity
-  (`DdlTest.concurrentDropOfAGlobalKeyBlocksNoWrite`, expected to fail).
-- CREATE UNIQUE INDEX CONCURRENTLY without the shard key fills its claims under a SHARE lock, which took 6.4 s for 600,000 rows (`DdlTest.concurrentBuildOfAGlobalKeyBlocksNoWrite`, expected to fail).
-  An online fill needs a catalog state in which writers take claims and lookups ignore them. A proxy of 593509b0 would trust those claims and miss rows, so it needs a new catalog format. No fix was tried.
+Both statements end with a short table lock, for which writes wait; the build holds it for one scan of each shard's rows (`DdlTest.concurrentBuildOfAGlobalKeyBlocksNoWrite`, expected to fail). Long transactions that keep
+overlapping still give `55P03`. The index of a replica identity gets a plain DROP.

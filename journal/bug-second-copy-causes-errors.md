@@ -15,5 +15,8 @@ functions in each shard's database. Tables that are joined within buckets had no
 shards that a rolling upgrade has not reached, and PostgreSQL searches for a `LANGUAGE internal` function by name at each execution. A filtered scan now hashes
 every row that it visits, also in joined tables.
 
-**Still open.** A statement on one bucket has no filter. Its comparison of the key costs one operator, so another condition of one operator, in a scan without an
-index, can still fail on another key's outdated row. `evaluatesNoConditionOfOneBucketOnOutdatedRows` is expected to fail.
+**One bucket.** Such a statement had no filter. PostgreSQL evaluates the key's comparison after other conditions of one operator, so in a scan without an index they failed on another key's outdated row.
+A statement on one table now gets the filter if it has a further condition, and no index starts with the shard key or the routing ID (`evaluatesNoConditionOfOneBucketOnOutdatedRows`).
+Its scan then always hashes each row, and is not combined with other reads. A lower cost for the equality functions was rejected: it would also move `a / b = 1` before a guard on `b`.
+
+A join, or a scan that PostgreSQL prefers to the key's index, has no filter in one bucket. There, one PostgreSQL also evaluates the condition on the rows of other keys.

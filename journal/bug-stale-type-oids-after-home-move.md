@@ -22,5 +22,11 @@ So did `pg_sequences`, which now counts only if its `last_value` can be read. An
 `DifferentialTest`: pgjdbc looks up the type of any enum column. Invalidating all plans was rejected, because open prepared statements would then fail or resolve
 their parameter types wrongly. A connection that keeps a former home shard needs it to be up, and its pipelines run one statement at a time.
 
-No fix exists for an application that keeps OIDs beyond a connection: the number is all that it sends, and PostgreSQL lets a type's OID be chosen only in
-binary upgrade mode. A dump and restore of one PostgreSQL has the same effect. `newConnectionGetsTheEarlierTypeOids` is expected to fail.
+**Still open.** An application that keeps OIDs beyond a connection sends only the number, and PostgreSQL lets a type's OID be chosen only in binary upgrade mode. A dump and restore of one PostgreSQL has the same effect.
+`newConnectionGetsTheEarlierTypeOids` is expected to fail. That does not make a fix impossible, as this entry first claimed:
+
+| Option | Verdict |
+|---|---|
+| **Move bucket 0 only on request, or when its shard is removed** | Built. Planning by load could move it in any `shard add` or `rebalance` (`PlacementPlannerTest.keepsTheHomeBucketOnItsShard`). Its shard's other buckets move instead, so it no longer reaches a faster shard by itself |
+| Give new connections the former home shard too | Their queries that combine system relations with user tables or functions could never run, and a removal ends it anyway |
+| Translate OIDs in the proxy | Descriptions and binary values allow that. But any expression over a system relation can compare or compute an OID, so it needs virtual system relations, which is a new feature |

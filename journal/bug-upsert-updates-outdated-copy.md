@@ -16,3 +16,7 @@ registers the updated buckets as written. It then gives `40001` if one of those 
 generated or another key was known, and counted every skipped row. A model tester showed that this failed ordinary DO NOTHING beside a random token (`do_nothing_depends_on_all_shards`).
 A row whose known key has a holder now needs no check, and a generated shard key gets the guard only in a repetition after a conflict. A conflict with an owned row can get `40001` too while its shard has copies, because a skipped row returns nothing that would tell the two apart.
 Returning the updated row's `ctid` to its owner was rejected: an AFTER trigger can change it.
+
+**Still open.** That `40001` beside an owned row (`skipsAConflictOfAnUnknownKeyWithAnOwnedRowBesideACopy`, expected to fail). Two ways to learn the conflicting row were rejected without being built.
+A DO UPDATE with a false condition sees it, but locks it, needs the UPDATE privilege and a conflict target, and fires UPDATE triggers. A repetition without ON CONFLICT names the key in its error, but
+runs the triggers again, and proves nothing about a volatile value.

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.ddl;
 
 import static io.kiloshard.sql.ddl.ChangeKind.ALTER_INDEX;
 import static io.kiloshard.sql.ddl.ChangeKind.ALTER_OBJECT;
+import static io.kiloshard.sql.ddl.ChangeKind.ALTER_SEQUENCE;
 import static io.kiloshard.sql.ddl.ChangeKind.ALTER_TABLE;
 import static io.kiloshard.sql.ddl.ChangeKind.CHANGE_DEFAULT;
 import static io.kiloshard.sql.ddl.ChangeKind.COMMENT;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangeImpact {
   /** These affect a cached page only by changing its table's definition. */
   private static final Set<ChangeKind> INDEPENDENT_KINDS =
-      Set.of(COMMENT, GRANT, CREATE_VIEW, CREATE_OBJECT, ALTER_OBJECT);
+      Set.of(COMMENT, GRANT, CREATE_VIEW, CREATE_OBJECT, ALTER_SEQUENCE, ALTER_OBJECT);
 
   /** These change no schema, type or function. */
   private static final Set<ChangeKind> TABLE_KINDS =

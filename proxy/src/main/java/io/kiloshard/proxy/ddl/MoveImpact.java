@@ -74,6 +74,7 @@ record MoveImpact(
               CREATE_VIEW,
               CREATE_INDEX,
               ALTER_INDEX,
+              ALTER_SEQUENCE,
               TRUNCATE,
               TRUNCATE_CASCADE ->
               hasSameLayout(old, next);

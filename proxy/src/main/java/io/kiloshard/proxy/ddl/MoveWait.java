@@ -33,7 +33,8 @@ final class MoveWait {
           ChangeKind.GRANT,
           ChangeKind.CREATE_TABLE,
           ChangeKind.CREATE_VIEW,
-          ChangeKind.CREATE_INDEX);
+          ChangeKind.CREATE_INDEX,
+          ChangeKind.ALTER_SEQUENCE);
 
   private static final ShardCall FIND_MARKER =
       ShardCall.ofText(Access.READ, DdlHoldMarker.QUERY)

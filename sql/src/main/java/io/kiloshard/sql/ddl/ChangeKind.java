@@ -26,7 +26,8 @@ public enum ChangeKind {
   CREATE_VIEW,
   /** Any other CREATE without OR REPLACE, except that of an extension. */
   CREATE_OBJECT,
-  /** Replaces, alters or drops a view, sequence, statistics object, function or trigger. */
+  ALTER_SEQUENCE,
+  /** Any other change or drop of a view, sequence, statistics object, function or trigger. */
   ALTER_OBJECT,
   /** Also DROP DOMAIN. */
   ALTER_DOMAIN,

@@ -208,7 +208,9 @@ public final class DdlParser {
       case "table" -> hasTokens("cascade") ? ChangeKind.DROP_TABLE_CASCADE : ChangeKind.DROP_TABLE;
       case "index" ->
           hasTokens("cascade") ? ChangeKind.OTHER_RELATION_CHANGE : ChangeKind.ALTER_INDEX;
-      case "view", "sequence", "statistics", "function", "trigger" -> ChangeKind.ALTER_OBJECT;
+      case "sequence" ->
+          command.equals("ALTER") ? ChangeKind.ALTER_SEQUENCE : ChangeKind.ALTER_OBJECT;
+      case "view", "statistics", "function", "trigger" -> ChangeKind.ALTER_OBJECT;
       case "domain" -> ChangeKind.ALTER_DOMAIN;
       default -> ChangeKind.OTHER;
     };

@@ -127,6 +127,7 @@ class SchemaChangeDuringMoveTest {
   @Test
   void attemptOutlastsChangesThatPreserveItsRows() throws SQLException {
     createInvalidRows("items");
+    Sql.executeSql(connection, "CREATE SEQUENCE tickets", "SELECT setval('tickets', 500)");
     moveUntilImportOf("z.last");
     String copyQuery = "SELECT DISTINCT xmin::text FROM m.items WHERE line < 3";
     Sql.executeSql(target, "SAVEPOINT unlocked");
@@ -140,6 +141,8 @@ class SchemaChangeDuringMoveTest {
         "INSERT INTO items (id, line) SELECT n, 3 FROM " + MOVING_KEYS,
         "ALTER TABLE items ALTER COLUMN amount DROP DEFAULT",
         "COMMENT ON TABLE items IS 'moving'",
+        "ALTER SEQUENCE tickets RESTART 7",
+        "SELECT nextval('tickets')",
         "BEGIN",
         "CREATE TABLE added (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
         "INSERT INTO added SELECT n, n FROM generate_series(1, 20000) n",
@@ -153,6 +156,7 @@ class SchemaChangeDuringMoveTest {
     assertThat(countRows("added")).isEqualTo(10_000);
     assertThat(cluster.queryShards("SELECT FROM m.added")).hasSize(10_000);
     assertThat(countRows("unsharded")).isOne();
+    assertThat(Sql.queryLong(connection, "SELECT nextval('tickets')")).isEqualTo(8);
   }
 
   @ParameterizedTest
