@@ -137,7 +137,7 @@ final class Export {
       // The stream has exactly the catalog changes that this snapshot lacks.
       Catalog catalog = ShardSchema.readCatalog(source);
       decoder.adoptCatalog(catalog);
-      PartitionRoots roots = PartitionRoots.queryRoots(source);
+      PartitionRoots roots = PartitionRoots.queryRoots(source, catalog);
       decoder.setPartitionRoots(roots);
       List<MovingTable> tables =
           MovingTable.describeTables(

@@ -12,7 +12,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,7 +25,7 @@ import java.util.stream.Stream;
  * @param resetVersion see {@link RowHistory#getResetVersion}
  * @param inexactColumns those whose values logical decoding does not deliver exactly
  * @param compositeColumns those that cannot be compared with an untyped literal
- * @param actionColumns those that a foreign key action can assign
+ * @param actionColumns those that a foreign key action, or a trigger that it fires, can assign
  * @param followsReferenceTable whether a write to a reference table can change rows of this one. It
  *     then changes them on the target too, independently of the stream
  * @param hasCascadedDeletes whether such a write can only delete rows. After an updating action, a
@@ -108,13 +110,17 @@ record MovingTable(
       var described = new ArrayList<MovingTable>();
       while (row.next()) {
         Table table = tables.get(described.size());
+        var actionColumns = new HashSet<>(readNames(row, 3));
+        if (!actionColumns.isEmpty() && row.getBoolean(4)) {
+          actionColumns.addAll(listTriggerColumns(catalog, table));
+        }
         described.add(
             new MovingTable(
                 table,
                 catalog.getRowHistory().getResetVersion(table.name()),
                 readNames(row, 1),
                 readNames(row, 2),
-                readNames(row, 3),
+                actionColumns,
                 row.getBoolean(4),
                 row.getBoolean(5),
                 readNames(row, 6),
@@ -123,6 +129,17 @@ record MovingTable(
       }
       return described;
     }
+  }
+
+  /** Returns the columns that a trigger of {@code table} or of a related partition can assign. */
+  static List<String> listTriggerColumns(Catalog catalog, Table table) {
+    List<Table> relatedTables =
+        catalog.tables().stream()
+            .filter(other -> Objects.equals(other.findPartitionRoot(), table.findPartitionRoot()))
+            .toList();
+    return table.listStoredColumnNames().stream()
+        .filter(name -> relatedTables.stream().anyMatch(other -> other.mayAssignByTrigger(name)))
+        .toList();
   }
 
   /** Tests whether the table has been dropped or truncated since its description. */
@@ -195,7 +212,7 @@ record MovingTable(
     return tables.stream().map(table -> table.name().toSql()).toArray(String[]::new);
   }
 
-  private static Set<String> readNames(ResultSet row, int columnNumber) throws SQLException {
+  static Set<String> readNames(ResultSet row, int columnNumber) throws SQLException {
     return Set.copyOf(List.of((String[]) row.getArray(columnNumber).getArray()));
   }
 }

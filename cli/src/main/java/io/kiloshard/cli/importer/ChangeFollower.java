@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLState;
 
 /**
  * Brings the cluster to a snapshot of the source. Logical decoding only tells which rows have
@@ -87,8 +88,7 @@ final class ChangeFollower implements AutoCloseable {
         failureCount = 0;
       } catch (SQLException e) {
         close();
-        // A copied row can have taken a unique key from a row that a later change marks.
-        if ("23505".equals(e.getSQLState()) && changeLimit < Integer.MAX_VALUE / 4) {
+        if (isKeyConflict(e) && changeLimit < Integer.MAX_VALUE / 4) {
           changeLimit *= 4;
         } else if (!TargetCluster.isTransient(e) || ++failureCount == MAX_TRY_COUNT) {
           throw e;
@@ -132,9 +132,7 @@ final class ChangeFollower implements AutoCloseable {
     try {
       replaceRows(current, batch);
     } catch (SQLException e) {
-      if (suspendsChecks
-          || !SqlState.mayBeViolation(e.getSQLState())
-          || SqlState.UNIQUE_VIOLATION.equals(e.getSQLState())) {
+      if (suspendsChecks || !SqlState.mayBeViolation(e.getSQLState()) || isKeyConflict(e)) {
         throw e;
       }
       // The SQLSTATE makes both the catch-up and the cutover repeat the round.
@@ -153,6 +151,12 @@ final class ChangeFollower implements AutoCloseable {
     }
     current.decoder.commit();
     return isComplete;
+  }
+
+  /** A copied row can have taken a unique or exclusion key from a row that a later change marks. */
+  private static boolean isKeyConflict(SQLException error) {
+    return SqlState.UNIQUE_VIOLATION.equals(error.getSQLState())
+        || PSQLState.EXCLUSION_VIOLATION.getState().equals(error.getSQLState());
   }
 
   private void replaceRows(Connections current, Batch batch) throws SQLException {

@@ -115,8 +115,9 @@ record SourcePrivileges(List<UserConfig> users) {
   }
 
   /**
-   * Every user of the cluster can use every schema, so it gets no EXECUTE in a schema that its role
-   * cannot use. Whatever calls such a function for that user, such as a default, would then fail.
+   * Every user of the cluster can use every schema, so it gets no privilege in a schema that its
+   * role cannot use. Whatever uses such a function or sequence for that user, such as a default,
+   * would then fail.
    */
   List<String> listMissingSchemaPrivileges(Connection source, ImportPlan plan) throws SQLException {
     return Queries.queryColumn(
@@ -126,16 +127,22 @@ record SourcePrivileges(List<UserConfig> users) {
         WITH RECURSIVE edges (refclassid, refobjid, classid, objid) AS (
           -- A trigger's own function needs no privilege, and a SECURITY DEFINER caller has its owner's.
           SELECT refclassid, refobjid, classid, objid FROM pg_depend
-           WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
+           WHERE (refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
+                  OR (refclassid, refobjid) IN (SELECT tableoid, oid FROM pg_class WHERE relkind IN ('S', 'v')))
              AND (classid, objid, refobjid) NOT IN (SELECT tableoid, oid, tgfoid FROM pg_trigger)
              AND (classid, objid) NOT IN (SELECT tableoid, oid FROM pg_proc WHERE prosecdef)
           UNION ALL SELECT tableoid, oid, 'pg_type'::regclass, contypid FROM pg_constraint WHERE contypid <> 0
           UNION ALL SELECT tableoid, oid, 'pg_type'::regclass, reltype FROM pg_class WHERE relkind = 'c'
-        ), dependents (oid, pronamespace, classid, objid) AS (
-          SELECT p.oid, pronamespace, p.tableoid, p.oid FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-           WHERE format('FUNCTION %s.%s(%s)', nspname, proname, oidvectortypes(proargtypes)) = ANY (?::text[])
+          UNION ALL SELECT tableoid, oid, 'pg_class'::regclass, ev_class FROM pg_rewrite WHERE rulename = '_RETURN'
+        ), objects (classid, oid, namespace, entry_type, name) AS (
+          SELECT tableoid, oid, pronamespace, CASE prokind WHEN 'a' THEN 'AGGREGATE' ELSE 'FUNCTION' END,
+                 format('%s(%s)', proname, oidvectortypes(proargtypes)) FROM pg_proc
+          UNION ALL SELECT tableoid, oid, relnamespace, 'SEQUENCE', relname FROM pg_class WHERE relkind = 'S'
+        ), dependents (oid, entry_type, namespace, classid, objid) AS (
+          SELECT o.oid, entry_type, namespace, classid, o.oid FROM objects o JOIN pg_namespace n ON n.oid = namespace
+           WHERE format('%s %s.%s', entry_type, nspname, name) = ANY (?::text[])
           UNION
-          SELECT d.oid, pronamespace, e.classid, e.objid FROM dependents d JOIN edges e ON (refclassid, refobjid) = (d.classid, d.objid)
+          SELECT d.oid, entry_type, namespace, e.classid, e.objid FROM dependents d JOIN edges e ON (refclassid, refobjid) = (d.classid, d.objid)
         ), relations (classid, objid, relation) AS (
           SELECT tableoid, oid, adrelid FROM pg_attrdef
           UNION ALL SELECT tableoid, oid, ev_class FROM pg_rewrite
@@ -145,19 +152,51 @@ record SourcePrivileges(List<UserConfig> users) {
           UNION ALL SELECT tableoid, oid, oid FROM pg_class
         )
         SELECT format('run GRANT USAGE ON SCHEMA %s TO %s on the source; the cluster needs that privilege for %s',
-                      d.pronamespace::regnamespace, coalesce(quote_ident(rolname), 'PUBLIC'), min(pg_describe_object(classid, objid, 0)))
+                      namespace::regnamespace, coalesce(quote_ident(rolname), 'PUBLIC'), min(pg_describe_object(classid, objid, 0)))
           FROM dependents d LEFT JOIN relations USING (classid, objid) LEFT JOIN pg_class c ON c.oid = relation
                LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (classid, objid)
                LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (classid, objid)
                LEFT JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid),
                unnest(?::text[]) users (name) LEFT JOIN pg_roles ON rolname = name,
                LATERAL (SELECT coalesce(rolname, 'public')) source (role)
-         WHERE has_function_privilege(role, d.oid, 'EXECUTE') AND NOT has_schema_privilege(role, d.pronamespace, 'USAGE')
+         WHERE CASE entry_type WHEN 'SEQUENCE' THEN has_sequence_privilege(role, d.oid, 'USAGE, UPDATE')
+                               ELSE has_function_privilege(role, d.oid, 'EXECUTE') END
+           AND NOT has_schema_privilege(role, namespace, 'USAGE')
            AND (classid = 'pg_cast'::regclass
                 OR has_schema_privilege(role, coalesce(relnamespace, p.pronamespace, oprnamespace, typnamespace), 'USAGE')
                    AND coalesce(has_any_column_privilege(role, c.oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(role, c.oid, 'DELETE'),
                                 has_function_privilege(role, p.oid, 'EXECUTE'), true))
-         GROUP BY d.pronamespace, rolname ORDER BY 1
+         GROUP BY namespace, rolname ORDER BY 1
+        """,
+        plan.listLabels(),
+        users.stream().map(UserConfig::name).toArray(String[]::new));
+  }
+
+  /** The cluster reads a view's tables with the reader's privileges, and not with the owner's. */
+  List<String> listMissingViewPrivileges(Connection source, ImportPlan plan) throws SQLException {
+    return Queries.queryColumn(
+        source,
+        String.class,
+        """
+        WITH RECURSIVE reads (view_oid, relation, number) AS (
+          SELECT c.oid, c.oid, 0 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+           WHERE format('VIEW %s.%s', nspname, relname) = ANY (?::text[])
+             AND NOT EXISTS (SELECT FROM pg_options_to_table(reloptions)
+                              WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+          UNION
+          SELECT view_oid, refobjid, refobjsubid FROM reads JOIN pg_rewrite r ON ev_class = relation AND rulename = '_RETURN'
+            JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass)
+        )
+        SELECT format('grant %s SELECT on the columns of %s that view %s reads, and USAGE on their schema, or revoke its SELECT on the view; the cluster does not use the privileges of a view''s owner',
+                      coalesce(quote_ident(rolname), 'PUBLIC'), relation::regclass, view_oid::regclass)
+          FROM reads JOIN pg_class v ON v.oid = view_oid JOIN pg_class t ON t.oid = relation AND t.relkind IN ('r', 'p'),
+               unnest(?::text[]) users (name) LEFT JOIN pg_roles ON rolname = name,
+               LATERAL (SELECT coalesce(rolname, 'public')) source (role)
+         WHERE has_schema_privilege(role, v.relnamespace, 'USAGE') AND has_any_column_privilege(role, v.oid, 'SELECT')
+           AND NOT (has_schema_privilege(role, t.relnamespace, 'USAGE')
+                    AND CASE number WHEN 0 THEN has_any_column_privilege(role, t.oid, 'SELECT')
+                                    ELSE has_column_privilege(role, t.oid, number::int2, 'SELECT') END)
+         GROUP BY rolname, relation, view_oid ORDER BY 1
         """,
         plan.listLabels(),
         users.stream().map(UserConfig::name).toArray(String[]::new));

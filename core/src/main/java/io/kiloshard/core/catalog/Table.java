@@ -128,7 +128,16 @@ public record Table(
     return root == null || otherRoot == null || root.equals(otherRoot);
   }
 
-  private @Nullable TableName findPartitionRoot() {
+  /** Tests whether a trigger of this table can set {@code columnName} in the row to be stored. */
+  public boolean mayAssignByTrigger(String columnName) {
+    return writeRules == null
+        ? hasTrait(Trait.TRIGGERS) && !columnName.equals(shardKey)
+        : writeRules.triggers().stream()
+            .anyMatch(trigger -> trigger.assignedColumns().contains(columnName));
+  }
+
+  /** Returns the top-level table, or null if the release that stored this one did not record it. */
+  public @Nullable TableName findPartitionRoot() {
     return !hasTrait(Trait.PARTITION)
         ? name
         : writeRules == null ? null : writeRules.partitionRoot();

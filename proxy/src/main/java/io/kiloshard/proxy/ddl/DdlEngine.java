@@ -26,6 +26,7 @@ import io.kiloshard.proxy.routing.DeadlockRetry;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.ddl.DdlParser;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs schema statements on all shards, inside the client's transaction if it has one. */
 public final class DdlEngine {
@@ -270,7 +272,17 @@ public final class DdlEngine {
     ShardCall call =
         ShardCall.ofText(transactional ? Access.WRITE : Access.MAINTENANCE, maintenance.sql())
             .withWriteScope(WriteScope.EMPTY);
-    return gateway.executeOnShards(gateway.getCatalog().shardIds(), call).thenApply(List::getFirst);
+    Supplier<CompletableFuture<Result>> attempt =
+        () ->
+            gateway
+                .executeOnShards(gateway.getCatalog().shardIds(), call)
+                .thenApply(List::getFirst);
+    // A failed REINDEX CONCURRENTLY leaves an invalid index, of which the client must learn.
+    return transactional
+            || Lexer.tokenize(maintenance.sql()).stream()
+                .anyMatch(token -> token.is("concurrently"))
+        ? attempt.get()
+        : DeadlockRetry.runAttempts(gateway, attempt);
   }
 
   private static CompletableFuture<Void> refusePartitionedIndex(

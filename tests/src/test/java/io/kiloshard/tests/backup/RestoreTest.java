@@ -35,6 +35,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an archive that has outlasted a change of locale and a clock that was ahead. */
@@ -118,8 +120,9 @@ class RestoreTest {
     assertThat(directory.resolve("second")).isEmptyDirectory();
   }
 
-  @Test
-  void killedRestoreStartsNoNodeAndCanBeRepeated() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void killedRestoreStartsNoNodeAndCanBeRepeated(boolean hasRefusedRestore) throws Exception {
     Path archive = copyArchive("archive");
     Path lastPoint = archive.resolve("points/point-" + listPoints(archive).last());
     // The restore reads the last point after it has claimed its numbers, and then blocks.
@@ -151,15 +154,17 @@ class RestoreTest {
 
     // With an invalid port, a command that overlooks the restore starts nothing either.
     String upError = CommandResult.executeCommand("up", dataOption, "--port=1").errorOutput();
-    // The operator puts the original's files back, and later removes them again.
-    Path restored = directory.resolve("restored");
-    List<Path> originalFiles =
-        List.of(
-            Files.writeString(restored.resolve("cluster.yaml"), "secret: original"),
-            Files.createDirectory(restored.resolve("shard-0")));
-    assertThat(CommandResult.executeCommand(arguments).errorOutput()).contains("is not empty");
-    for (Path file : originalFiles) {
-      assertThat(Files.deleteIfExists(file)).as("%s remains", file).isTrue();
+    if (hasRefusedRestore) {
+      // The operator puts the original's files back, and later removes them again.
+      Path restored = directory.resolve("restored");
+      List<Path> originalFiles =
+          List.of(
+              Files.writeString(restored.resolve("cluster.yaml"), "secret: original"),
+              Files.createDirectory(restored.resolve("shard-0")));
+      assertThat(CommandResult.executeCommand(arguments).errorOutput()).contains("is not empty");
+      for (Path file : originalFiles) {
+        assertThat(Files.deleteIfExists(file)).as("%s remains", file).isTrue();
+      }
     }
     CommandResult repeated = CommandResult.executeCommand(arguments);
 

@@ -10,7 +10,6 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -239,7 +238,8 @@ class DdlTest {
 
   @ParameterizedTest
   @CsvSource({
-    "dropped_plain, INDEX, true, success",
+    "dropped_plain, INDEX, false, success",
+    "cancelled_plain, INDEX, true, success",
     "dropped_unique, UNIQUE INDEX, false, success",
     "cancelled_unique, UNIQUE INDEX, true, 08007"
   })
@@ -337,13 +337,12 @@ class DdlTest {
     try (Connection shard = cluster.openShardConnection("shard-0");
         Connection holder = cluster.openConnection(0);
         Connection writer = cluster.openConnection(0)) {
-      Sql.executeSql(shard, "BEGIN", "SELECT FROM kiloshard.catalog FOR UPDATE");
+      Sql.executeSql(shard, "BEGIN", "LOCK kiloshard.catalog IN EXCLUSIVE MODE");
       build = startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON filled (v)");
       Polling.waitUntil(
           "the shards have built their indexes",
           () ->
-              !queryEachShard(
-                      "SELECT 1 FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted")
+              !queryEachShard("SELECT 1 FROM pg_locks WHERE locktype = 'relation' AND NOT granted")
                   .isEmpty());
       Sql.executeSql(holder, ("BEGIN; " + heldSql.formatted(otherShardKey)).split("; "));
       Sql.executeSql(shard, "COMMIT");
@@ -384,25 +383,31 @@ class DdlTest {
   }
 
   @Test
-  @ExpectedToFail(value = CONCURRENT_INDEX_JOURNAL, withExceptions = AssertionError.class)
-  void concurrentBuildOfAGlobalKeyBlocksNoWrite() throws Exception {
+  @ExpectedToFail(value = CONCURRENT_INDEX_JOURNAL, withExceptions = LockTimeoutException.class)
+  void concurrentDropOfAGlobalKeyBlocksNoWriteDuringItsSchemaChange() throws Exception {
     Sql.executeSql(
         first,
-        "CREATE TABLE claimed (k int PRIMARY KEY, v int, n int) WITH (shard_key = 'k')",
-        "INSERT INTO claimed SELECT n, n FROM generate_series(1, 50000) n");
-    CompletableFuture<String> build =
-        startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON claimed (v)");
-    var outcomes = new HashSet<String>();
-    try (Connection writer = cluster.openConnection(0)) {
+        "CREATE TABLE claimed (k int PRIMARY KEY, v int) WITH (shard_key = 'k')",
+        "CREATE UNIQUE INDEX claimed_index ON claimed (v)");
+    CompletableFuture<String> drop;
+    String outcome;
+    try (Connection shard = cluster.openShardConnection("shard-0");
+        Connection writer = cluster.openConnection(0)) {
+      Sql.executeSql(shard, "BEGIN", "LOCK kiloshard.ddl_log IN EXCLUSIVE MODE");
+      drop = startStatement("DROP INDEX CONCURRENTLY claimed_index");
+      Polling.waitUntil("the drop waits", cluster::hasLockWaiter);
       Sql.executeSql(writer, "SET lock_timeout = '50ms'");
-      while (!build.isDone()) {
-        outcomes.add(Sql.tryExecuteSql(writer, "UPDATE claimed SET n = 1 WHERE k = 1"));
-      }
+      outcome = Sql.tryExecuteSql(writer, "INSERT INTO claimed VALUES (1, 1)");
     }
+    drop.get();
 
-    assertThat(build.get()).isEqualTo("success");
-    assertThat(outcomes).containsOnly("success");
+    if (outcome.equals("55P03")) {
+      throw new LockTimeoutException();
+    }
+    assertThat(outcome).isEqualTo("success");
   }
+
+  private static final class LockTimeoutException extends Exception {}
 
   /** Drops the index {@code table}_index beside an open transaction that has written the table. */
   private static void checkConcurrentDrop(
@@ -436,6 +441,33 @@ class DdlTest {
         () ->
             queryEachShard("SELECT 1 FROM pg_indexes WHERE tablename = '" + table + "'").isEmpty());
     Sql.executeSql(first, insert, "CREATE INDEX %s_index ON %1$s (k)".formatted(table));
+  }
+
+  /** Each shard's REINDEX waits for one transaction, and the other one queues behind it. */
+  @Test
+  void reindexOutlastsADeadlockWithCrossShardWrites() throws Exception {
+    Sql.executeSql(
+        first,
+        "CREATE TABLE rebuilt (k int PRIMARY KEY, v int UNIQUE, n int) WITH (shard_key = 'k')",
+        "INSERT INTO rebuilt SELECT n, n FROM generate_series(1, 50) n");
+    List<List<String>> keys = cluster.queryShards("SELECT min(k), max(k) FROM public.rebuilt");
+    String update = "UPDATE rebuilt SET n = 1 WHERE k = ";
+    try (Connection left = cluster.openConnection(0);
+        Connection right = cluster.openConnection(0)) {
+      Sql.executeSql(left, "BEGIN", update + keys.get(0).getFirst());
+      Sql.executeSql(right, "BEGIN", update + keys.get(1).getFirst());
+      CompletableFuture<String> reindex = startStatement("REINDEX INDEX rebuilt_v_key");
+      Polling.waitUntil(
+          "two shards wait",
+          () -> queryEachShard("SELECT 1 FROM pg_locks WHERE NOT granted").size() == 2);
+      var leftOutcome =
+          CompletableFuture.supplyAsync(
+              () -> Sql.tryExecuteSql(left, update + keys.get(1).getLast() + "; COMMIT"),
+              Thread::startVirtualThread);
+      String rightOutcome = Sql.tryExecuteSql(right, update + keys.get(0).getLast() + "; COMMIT");
+
+      assertThat(List.of(reindex.get(), leftOutcome.get(), rightOutcome)).containsOnly("success");
+    }
   }
 
   @Test

@@ -427,7 +427,10 @@ class ImportSafetyTest {
         "CREATE TRIGGER t BEFORE UPDATE ON loans FOR EACH ROW WHEN (hidden.is_valid(NEW.id)) EXECUTE FUNCTION suppress_redundant_updates_trigger()",
         "CREATE DOMAIN hidden.flag AS bool DEFAULT hidden.is_valid(1); ALTER TABLE loans ADD flag hidden.flag",
         "CREATE DOMAIN hidden.code AS int CHECK (hidden.is_valid(VALUE)); ALTER TABLE loans ADD codes hidden.code[]",
-        "CREATE OPERATOR hidden.@@ (RIGHTARG = int, FUNCTION = hidden.is_valid); ALTER TABLE loans ADD CHECK (OPERATOR(hidden.@@) id)"
+        "CREATE OPERATOR hidden.@@ (RIGHTARG = int, FUNCTION = hidden.is_valid); ALTER TABLE loans ADD CHECK (OPERATOR(hidden.@@) id)",
+        "CREATE SEQUENCE hidden.numbers; GRANT USAGE ON hidden.numbers TO PUBLIC; ALTER TABLE loans ADD number int DEFAULT nextval('hidden.numbers')",
+        "CREATE VIEW inner_view AS SELECT hidden.is_valid(1); DROP TABLE loans; CREATE VIEW loans AS TABLE inner_view",
+        "CREATE AGGREGATE hidden.total(int) (sfunc = int4pl, stype = int); DROP TABLE loans; CREATE VIEW loans AS SELECT hidden.total(1)"
       })
   void checkNamesAnIndirectCallOfAPrivateFunction(String use) throws Exception {
     executeSql(
@@ -439,6 +442,45 @@ class ImportSafetyTest {
     executeSql(source, "GRANT ALL ON loans TO PUBLIC");
 
     assertThat(tryImport("check").output()).contains("GRANT USAGE ON SCHEMA hidden TO PUBLIC");
+  }
+
+  @Test
+  void checkNamesAViewThatNeedsItsOwnersPrivileges() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE staff (name text PRIMARY KEY, salary int)",
+        "CREATE VIEW inner_names AS SELECT name FROM staff",
+        "CREATE VIEW staff_names AS TABLE inner_names",
+        "GRANT SELECT ON staff_names TO PUBLIC");
+    assertThat(tryImport("check").output()).contains("staff_names reads", "Needed changes: 1");
+    executeSql(source, "GRANT SELECT (name) ON staff TO PUBLIC");
+    runImport("start");
+    runImport("cutover");
+
+    try (Connection stranger = openUserConnection("stranger")) {
+      assertThat(queryLong(stranger, "SELECT count(name) FROM staff_names")).isZero();
+    }
+  }
+
+  @Test
+  void followsARangeThatAnotherRowGivesUpInALaterRound() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE bookings (id int PRIMARY KEY, during int4range, EXCLUDE USING gist (during WITH &&))",
+        "CREATE TABLE visits (id int PRIMARY KEY)",
+        "INSERT INTO bookings VALUES (1, '[1,2)'), (2, '[2,3)')");
+    runImport("start");
+    executeSql(
+        source,
+        "UPDATE bookings SET during = '[5,6)' WHERE id = 1",
+        "INSERT INTO visits SELECT generate_series(1, 20000)",
+        "UPDATE bookings SET during = '[3,4)' WHERE id = 2",
+        "UPDATE bookings SET during = '[2,3)' WHERE id = 1");
+
+    runImport("cutover");
+
+    assertThat(queryString(target, "SELECT string_agg(during::text, '' ORDER BY id) FROM bookings"))
+        .isEqualTo("[2,3)[3,4)");
   }
 
   @Test

@@ -9,6 +9,8 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -662,6 +664,69 @@ class SchemaChangeDuringMoveTest {
         .isOne();
     Sql.executeSql(connection, "COMMIT");
     assertThat(countRows("visitors")).isOne();
+  }
+
+  /** Each statement gets a generated shard key, so some run on the shard with the copy. */
+  @ParameterizedTest
+  @ValueSource(strings = {"NOTHING", "UPDATE SET email = excluded.email"})
+  void generatedShardKeyResolvesNoConflictAgainstACopy(String action) throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE users (id bigserial PRIMARY KEY, email text UNIQUE) WITH (shard_key = 'id')",
+        "CREATE FUNCTION lower_email() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.email = lower(NEW.email); RETURN NEW; END'",
+        "CREATE TRIGGER lower_email BEFORE INSERT ON users FOR EACH ROW EXECUTE FUNCTION lower_email()",
+        "INSERT INTO users SELECT min(n), 'deleted' FROM generate_series(1, 20000) n WHERE kiloshard.get_bucket(n::bigint) = 0");
+    moveUntilImportOf("z.last");
+
+    var outcomes = new HashSet<String>();
+    for (int index = 0; index < 40; index++) {
+      Sql.executeSql(connection, "DELETE FROM users");
+      try {
+        String sql =
+            "INSERT INTO users (email) VALUES ('DELETED') ON CONFLICT (email) DO " + action;
+        Sql.executeSql(connection, sql);
+        outcomes.add("rows: " + countRows("users"));
+      } catch (SQLException e) {
+        outcomes.add(e.getSQLState());
+      }
+    }
+
+    assertThat(outcomes).contains("40001").isSubsetOf("40001", "rows: 1");
+  }
+
+  @Test
+  void upsertActsOnNoCopyThatWasStoredBesideTheHolderOfItsKey() throws SQLException {
+    long targetKey = findKeyOnShard(1 - sourceIndex);
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE users (id int, email text UNIQUE, version int) WITH (shard_key = 'id')",
+        "INSERT INTO users SELECT min(n), 'reused', 100 FROM " + MOVING_KEYS,
+        "INSERT INTO users SELECT " + targetKey + " FROM generate_series(1, 10)",
+        "DELETE FROM users WHERE email IS NULL");
+    String insert = "INSERT INTO users AS t VALUES (" + targetKey + ", 'reused', 2)";
+    List<String> outcomes = new ArrayList<>();
+    try (Connection last = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
+      moveUntilImportOf("a.first");
+      // The copy gets a freed tuple ID, so that the index finds it before the holder.
+      Sql.executeSql(
+          connection, "DELETE FROM users", insert, "UPDATE users SET version = 1", "VACUUM users");
+      Sql.executeSql(last, "BEGIN", "LOCK z.last IN SHARE MODE");
+      Sql.executeSql(target, "ROLLBACK");
+      Polling.waitUntil(
+          "the target has the copy",
+          () -> Sql.queryLong(target, "SELECT count(*) FROM m.users") == 2);
+
+      for (String action :
+          List.of("version = 2 WHERE t.version < 2", "email = NULL", "version = t.version + 1")) {
+        outcomes.add(
+            Sql.tryExecuteSql(connection, insert + " ON CONFLICT (email) DO UPDATE SET " + action));
+      }
+    }
+    finishMove();
+
+    assertThat(outcomes).containsExactly("40001", "40001", "40001");
+    assertThat(Sql.queryRows(connection, "SELECT email, version FROM users"))
+        .containsExactly(List.of("reused", "1"));
   }
 
   private void moveUntilImportOf(String table) throws SQLException {

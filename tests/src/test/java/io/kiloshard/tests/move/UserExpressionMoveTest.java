@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -547,6 +548,52 @@ class UserExpressionMoveTest {
     try (Connection later = cluster.openConnection()) {
       assertThat(Sql.queryString(later, query)).isEqualTo(typeOid);
     }
+  }
+
+  @Test
+  void referenceActionOnTheTargetBringsNoDeletedRowBack() throws Exception {
+    String columns =
+        "(id int, category int REFERENCES categories ON DELETE SET NULL, edits int DEFAULT 0)";
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE categories (id int PRIMARY KEY) WITH (reference = true)",
+        "INSERT INTO categories VALUES (1)",
+        "CREATE FUNCTION count_edit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.edits = OLD.edits + 1; RETURN NEW; END'");
+    Map<String, String> partitionKeys = Map.of("by_category", "category", "by_edits", "edits");
+    List<String> tables = List.of("plain", "by_category", "by_edits");
+    for (String table : tables) {
+      String key = partitionKeys.get(table);
+      Sql.executeSql(
+          connection,
+          key == null
+              ? "CREATE TABLE " + table + columns
+              : """
+                CREATE TABLE %1$s %2$s PARTITION BY LIST (%3$s);
+                CREATE TABLE %1$s_one PARTITION OF %1$s FOR VALUES IN (1);
+                CREATE TABLE %1$s_other PARTITION OF %1$s DEFAULT"""
+                  .formatted(table, columns, key),
+          "INSERT INTO " + table + " VALUES (1, 1), (2, 1)");
+    }
+    for (String table : List.of("plain", "by_edits")) {
+      Sql.executeSql(
+          connection,
+          "CREATE TRIGGER count_edit BEFORE UPDATE ON "
+              + table
+              + " FOR EACH ROW EXECUTE FUNCTION count_edit()");
+    }
+
+    moveBesideWrites(
+        "DELETE FROM plain WHERE id = 1",
+        "DELETE FROM by_category WHERE id = 1",
+        "DELETE FROM by_edits WHERE id = 1",
+        "DELETE FROM categories");
+
+    assertThat(tables)
+        .allSatisfy(
+            table ->
+                assertThat(Sql.queryRows(connection, "SELECT id FROM " + table))
+                    .as(table)
+                    .containsExactly(List.of("2")));
   }
 
   private void createTypeWithDifferentOids() throws SQLException {

@@ -80,6 +80,7 @@ public final class ClaimStore {
   private final ShardStatement lockRows;
   private final ShardStatement lockRowsForUpdate;
   private final ShardStatement findRows;
+  private final ShardStatement findRowsBesideHolders;
   private final ShardStatement findHeldClaims;
   private final ShardStatement findCommittedRow;
 
@@ -150,6 +151,12 @@ public final class ClaimStore {
         createStatement(Access.WRITE, table, rowLock + (sql.isPlain() ? "KEY SHARE)" : "SHARE)"));
     lockRowsForUpdate = createStatement(Access.WRITE, table, rowLock + "NO KEY UPDATE)");
     findRows = createStatement(Access.READ, table, search + " OFFSET 0)");
+    findRowsBesideHolders =
+        createStatement(
+            Access.READ,
+            table,
+            "%s AND %s <> k.shard_key OFFSET 0)"
+                .formatted(search, KeySql.formatShardKey(table, "t")));
     findHeldClaims =
         createStatement(
             Access.READ,
@@ -408,6 +415,18 @@ public final class ClaimStore {
                 .scatterCall(BucketSet.ALL, _ -> new ShardCall(findRows, createArguments(claims)))
                 .thenCompose(ClaimStore::collectRows);
     return rows.thenApply(found -> !found.isEmpty());
+  }
+
+  /**
+   * Tests whether the shard of a holder in {@code claims} has a second row with its key. A move
+   * stores an outdated copy even if an owned row has taken its key since.
+   */
+  CompletableFuture<Boolean> hasCopyBesideHolder(ShardGateway gateway, List<Claim> claims) {
+    return claims.isEmpty()
+        ? completedFuture(false)
+        : scatterRecords(gateway, findRowsBesideHolders, claims, this::getRowBucket)
+            .thenCompose(ClaimStore::collectRows)
+            .thenApply(rows -> !rows.isEmpty());
   }
 
   /** Returns the shard key of each version in a result of {@link #readClaim}. */

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a write: runs its statements, and claims or releases the keys that they return.
@@ -50,6 +51,9 @@ final class ClaimingWrite {
   /** Those of the rows that ON CONFLICT has updated. */
   private final Set<String> updatedShardKeys = new HashSet<>();
 
+  /** The shard key of each row that ON CONFLICT can still update, or null if one is unknown. */
+  private @Nullable List<String> expectedUpdates;
+
   /** The keys that a row of an upsert can free for another. */
   private final Set<ClaimStore> freeableStores = new LinkedHashSet<>();
 
@@ -73,6 +77,11 @@ final class ClaimingWrite {
     }
   }
 
+  boolean isReservedFor(ClaimStore store, Claim claim) {
+    return Objects.equals(
+        reservations.getOrDefault(store, Map.of()).get(claim.digest()), claim.shardKey());
+  }
+
   /** Records that a row of shard key {@code holder} has the value with {@code digest}. */
   void recordHolder(ClaimStore store, UUID digest, String holder) {
     earlierHolders.computeIfAbsent(store, _ -> new HashMap<>()).put(digest, holder);
@@ -87,6 +96,22 @@ final class ClaimingWrite {
       predictedStores.add(store);
     }
     hasDeletingTrigger |= isFreedByTrigger;
+  }
+
+  /** Makes each update by ON CONFLICT need an earlier call of {@link #expectUpdate}. */
+  void restrictUpdates() {
+    expectedUpdates = new ArrayList<>();
+  }
+
+  void expectUpdate(String shardKey) {
+    if (expectedUpdates != null) {
+      expectedUpdates.add(shardKey);
+    }
+  }
+
+  /** Tests whether each row that ON CONFLICT could update has been updated. */
+  boolean hasUpdatedAllHolders() {
+    return expectedUpdates != null && expectedUpdates.isEmpty();
   }
 
   /** Makes {@link #findWrittenKey} work for {@code store}. */
@@ -128,7 +153,7 @@ final class ClaimingWrite {
     if (!writtenKeys.isEmpty()) {
       rows.stream()
           .filter(row -> row[plan.getVisibleCount() + 1][0] != 't')
-          .forEach(row -> updatedShardKeys.add(Claim.decodeText(row[plan.getVisibleCount()])));
+          .forEach(row -> recordUpdate(Claim.decodeText(row[plan.getVisibleCount()])));
     }
     if (!earlierHolders.isEmpty() && !hasDeletingTrigger) {
       rows.forEach(this::checkEarlierHolders);
@@ -189,6 +214,14 @@ final class ClaimingWrite {
       if (mayFreeKey(row)) {
         laterShardKeys.add(shardKey);
       }
+    }
+  }
+
+  /** A shard's index can have a moving row's outdated copy beside the holder of its key. */
+  private void recordUpdate(@Nullable String shardKey) {
+    updatedShardKeys.add(shardKey);
+    if (expectedUpdates != null && !expectedUpdates.remove(shardKey)) {
+      throw writtenKeys.keySet().iterator().next().createOutdatedCopyError();
     }
   }
 

@@ -123,7 +123,11 @@ record UniqueInsert(
         .filter(arbiter -> !predictor.unknownRows().get(stores.indexOf(arbiter)).isEmpty())
         .findFirst()
         .map(arbiter -> execution.insertWithUnknownKeys(arbiter, canSpeculate))
-        .orElseGet(() -> execution.insertSegments(canSpeculate));
+        .orElseGet(
+            () -> {
+              write.restrictUpdates();
+              return execution.insertSegments(canSpeculate);
+            });
   }
 
   private void trackFreeableKeys(QueryContext context, ClaimingWrite write) {
@@ -317,6 +321,7 @@ record UniqueInsert(
                       String holder = holders.get(claim.digest());
                       if (holder != null && isArbiter) {
                         holdersByRow.putIfAbsent(rowIndex, holder);
+                        write.expectUpdate(holder);
                       } else if (holder != null) {
                         recordViolation(store, claim);
                         recordHolder(store, claim, holder);
@@ -428,18 +433,37 @@ record UniqueInsert(
       if (!skipped.isEmpty() && !plan.maySkipRows) {
         throw arbiter.createOutdatedCopyError();
       }
-      return requireNoCopies(arbiter, skipped);
+      return requireNoCopies(arbiter, skipped)
+          .thenCompose(_ -> requireOnlyHolders(arbiter, segment));
+    }
+
+    /** A copy beside a holder can have decided the condition of DO UPDATE. It is then locked. */
+    private CompletableFuture<?> requireOnlyHolders(ClaimStore arbiter, RowRange segment) {
+      if (!updatesOnConflict() || write.hasUpdatedAllHolders()) {
+        return CompletableFuture.allOf();
+      }
+      List<Claim> unchanged =
+          listClaims(arbiter, segment).entrySet().stream()
+              .filter(entry -> holdersByRow.containsKey(entry.getKey()))
+              .map(entry -> entry.getValue().withShardKey(holdersByRow.get(entry.getKey())))
+              .filter(claim -> write.findWrittenKey(arbiter, claim.digest()).isEmpty())
+              .filter(claim -> write.isReservedFor(arbiter, claim))
+              .toList();
+      return arbiter
+          .hasCopyBesideHolder(context.getGateway().withoutValidation(), unchanged)
+          .thenAccept(hasCopy -> rejectCopy(arbiter, hasCopy));
+    }
+
+    private static void rejectCopy(ClaimStore arbiter, boolean hasCopy) {
+      if (hasCopy) {
+        throw arbiter.createOutdatedCopyError();
+      }
     }
 
     private CompletableFuture<?> requireNoCopies(ClaimStore arbiter, List<Claim> claims) {
       return arbiter
           .hasAnyCopy(context.getGateway(), claims)
-          .thenAccept(
-              hasCopy -> {
-                if (hasCopy) {
-                  throw arbiter.createOutdatedCopyError();
-                }
-              });
+          .thenAccept(hasCopy -> rejectCopy(arbiter, hasCopy));
     }
 
     private Stream<Claim> listFreeClaims(ClaimStore arbiter, RowRange range) {
