@@ -128,7 +128,7 @@ record SourcePrivileges(List<UserConfig> users) {
           -- A trigger's own function needs no privilege, and a SECURITY DEFINER caller has its owner's.
           SELECT refclassid, refobjid, classid, objid FROM pg_depend
            WHERE (refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
-                  OR (refclassid, refobjid) IN (SELECT tableoid, oid FROM pg_class WHERE relkind IN ('S', 'v')))
+                  OR classid <> 'pg_type'::regclass AND (refclassid, refobjid) IN (SELECT tableoid, oid FROM pg_class WHERE relkind IN ('S', 'v')))
              AND (classid, objid, refobjid) NOT IN (SELECT tableoid, oid, tgfoid FROM pg_trigger)
              AND (classid, objid) NOT IN (SELECT tableoid, oid FROM pg_proc WHERE prosecdef)
           UNION ALL SELECT tableoid, oid, 'pg_type'::regclass, contypid FROM pg_constraint WHERE contypid <> 0

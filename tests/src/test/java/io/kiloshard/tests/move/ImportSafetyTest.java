@@ -467,13 +467,13 @@ class ImportSafetyTest {
     executeSql(
         source,
         "CREATE TABLE bookings (id int PRIMARY KEY, during int4range, EXCLUDE USING gist (during WITH &&))",
-        "CREATE TABLE visits (id int PRIMARY KEY)",
+        "CREATE TABLE booking_events (id int PRIMARY KEY)",
         "INSERT INTO bookings VALUES (1, '[1,2)'), (2, '[2,3)')");
     runImport("start");
     executeSql(
         source,
         "UPDATE bookings SET during = '[5,6)' WHERE id = 1",
-        "INSERT INTO visits SELECT generate_series(1, 20000)",
+        "INSERT INTO booking_events SELECT generate_series(1, 20000)",
         "UPDATE bookings SET during = '[3,4)' WHERE id = 2",
         "UPDATE bookings SET during = '[2,3)' WHERE id = 1");
 
