@@ -2,7 +2,7 @@ package io.kiloshard.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.controller.backup.IdNumberClaims;
+import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import java.io.IOException;
@@ -23,8 +23,9 @@ class RestoreStagingTest {
     LocalTopology topology = LocalTopology.create(6432, 1, 1);
     topology.addShard(0, false);
     ClusterConfig config = topology.createConfig(root);
-    var claims = new IdNumberClaims(Files.createDirectory(directory.resolve("claims")), List.of());
-    try (RestoreStaging staging = RestoreStaging.open(root, claims)) {
+    ConfigFile.writeConfig(directory.resolve("cluster.json"), config);
+    Archive archive = Archive.open(directory);
+    try (RestoreStaging staging = RestoreStaging.open(root, archive)) {
       Path configFile = root.resolve("cluster.yaml");
       staging.installDirectory(staging.begin(config, config.nodes(), configFile), "shard-0");
       ConfigFile.writeConfig(configFile, config);
@@ -36,7 +37,7 @@ class RestoreStagingTest {
     }
     Path operatorDirectory = Files.createDirectory(interruptedRoot.resolve("agent-0"));
 
-    RestoreStaging.open(interruptedRoot, claims).close();
+    RestoreStaging.open(interruptedRoot, archive).close();
 
     try (Stream<Path> files = Files.list(interruptedRoot)) {
       assertThat(files).containsExactly(operatorDirectory);
