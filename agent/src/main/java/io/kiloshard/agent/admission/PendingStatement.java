@@ -192,7 +192,7 @@ public final class PendingStatement extends PendingRequest {
   }
 
   /** Whether the proxy compares the snapshot of this write or lock with those of other calls. */
-  boolean isValidatedWrite() {
+  public boolean isValidatedWrite() {
     // A pipeline's later statements must also see the commits that this one has waited for.
     ReadScope scope = request.readScope();
     return mayWrite() && scope != null && !scope.equals(ReadScope.ALL_COMMITS);
@@ -235,6 +235,9 @@ public final class PendingStatement extends PendingRequest {
       commitStartNanos = nowNanos - ageNanos;
     } else {
       hasCutSnapshot = cut.isHolding();
+      if (isolation.hasCommitAfterCut(cut, getFootprint())) {
+        commitStartNanos = System.nanoTime();
+      }
       if (scope.isLastStep()) {
         cut.endHold();
       }
@@ -260,7 +263,7 @@ public final class PendingStatement extends PendingRequest {
   }
 
   private long measureCommitAgeNanos() {
-    if (cut != null) {
+    if (cut != null && commitStartNanos == null) {
       return ShardReply.NO_COMMIT;
     }
     return commitStartNanos != null
