@@ -33,7 +33,8 @@ final class MoveWait {
           ChangeKind.GRANT,
           ChangeKind.CREATE_TABLE,
           ChangeKind.CREATE_VIEW,
-          ChangeKind.CREATE_INDEX);
+          ChangeKind.CREATE_INDEX,
+          ChangeKind.ALTER_SEQUENCE);
 
   private static final ShardCall FIND_MARKER =
       ShardCall.ofText(Access.READ, DdlHoldMarker.QUERY)
@@ -46,10 +47,9 @@ final class MoveWait {
 
   private MoveWait(QueryContext context) {
     gateway = context.getGateway().withoutTransaction().withoutValidation();
-    long lockTimeoutMillis = getLockTimeoutMillis(context);
     timeoutMillis =
         Math.min(
-            lockTimeoutMillis == 0 ? Long.MAX_VALUE : lockTimeoutMillis,
+            getLockTimeoutMillis(context),
             context.getGateway().hasWritten() ? WRITER_TIMEOUT_MILLIS : Long.MAX_VALUE);
   }
 
@@ -76,10 +76,13 @@ final class MoveWait {
     };
   }
 
-  private static long getLockTimeoutMillis(QueryContext context) {
-    return DurationSyntax.parseDuration(
-            context.getSettings().getValues().getOrDefault("lock_timeout", "0"), "ms")
-        .orElse(0);
+  /** Returns the session's {@code lock_timeout}, or {@link Long#MAX_VALUE} if it has none. */
+  static long getLockTimeoutMillis(QueryContext context) {
+    long millis =
+        DurationSyntax.parseDuration(
+                context.getSettings().getValues().getOrDefault("lock_timeout", "0"), "ms")
+            .orElse(0);
+    return millis == 0 ? Long.MAX_VALUE : millis;
   }
 
   private void pollShards() {
