@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -50,6 +51,11 @@ final class LimitedLock {
   private final boolean isSorted;
   private final Set<ByteBuffer> seenCandidates = new HashSet<>();
   private final Set<ByteBuffer> lockedKeys = new HashSet<>();
+
+  /** The index of each candidate in the snapshot that the result must agree with. */
+  private final Map<ByteBuffer, Integer> candidateIndexes = new HashMap<>();
+
+  private int keyCount;
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
 
@@ -101,7 +107,7 @@ final class LimitedLock {
   private void runNextRound() {
     boolean needsRead = pendingCandidates.rowCount() == 0;
     if (missingCount <= 0 || (needsRead && !mayHaveMoreCandidates)) {
-      completion.complete(lockedResults);
+      completion.complete(sortResults());
       return;
     }
     Futures.callSafely(needsRead ? this::readCandidates : this::lockCandidates)
@@ -115,6 +121,39 @@ final class LimitedLock {
             });
   }
 
+  /**
+   * As in PostgreSQL, a row whose sort key changes during the wait keeps its position. If some
+   * position is unknown, the results stay separate, and are merged by their current sort keys.
+   */
+  private List<Result> sortResults() {
+    if (candidateIndexes.isEmpty() || lockedResults.isEmpty()) {
+      return lockedResults;
+    }
+    var rows = new TreeMap<Integer, List<ByteBuffer>>();
+    for (Result result : lockedResults) {
+      List<ByteBuffer> keys = listKeys(result);
+      List<ByteBuffer> wholeRows = listCandidates(result.rows());
+      for (int rowIndex = 0; rowIndex < keys.size(); rowIndex++) {
+        Integer index = candidateIndexes.get(keys.get(rowIndex));
+        if (index == null) {
+          return lockedResults;
+        }
+        rows.computeIfAbsent(index, _ -> new ArrayList<>(1)).add(wholeRows.get(rowIndex));
+      }
+    }
+    return List.of(
+        Result.ofRows(encodeCandidates(rows.values().stream().flatMap(List::stream).toList())));
+  }
+
+  /** Returns the candidate of each locked row. */
+  private List<ByteBuffer> listKeys(Result result) {
+    return listCandidates(
+        RowBatch.encodeRows(
+            result.rows().decodeRows().stream()
+                .map(row -> Arrays.copyOfRange(row, row.length - keyCount, row.length))
+                .toList()));
+  }
+
   private CompletableFuture<Void> readCandidates() {
     return candidateReader.apply(prefixLength).thenAccept(this::adoptCandidates);
   }
@@ -125,6 +164,10 @@ final class LimitedLock {
     mayHaveMoreCandidates = rows.rowCount() == prefixLength;
     prefixLength *= mayHaveMoreCandidates ? PREFIX_GROWTH_FACTOR : 1;
     if (isSorted && !skipsLockedRows) {
+      candidateIndexes.clear();
+      lockedKeys.forEach(key -> candidateIndexes.put(key, Integer.MAX_VALUE));
+      IntStream.range(0, found.size())
+          .forEach(index -> candidateIndexes.put(found.get(index), index));
       // New rows can displace locked ones, which the merge then leaves out.
       missingCount = rowCount - found.stream().limit(rowCount).filter(lockedKeys::contains).count();
     }
@@ -134,6 +177,7 @@ final class LimitedLock {
     int count = (int) Math.min(missingCount, pendingCandidates.rowCount());
     RowBatch candidates = pendingCandidates.sliceRows(0, count);
     pendingCandidates = pendingCandidates.sliceRows(count, pendingCandidates.rowCount());
+    keyCount = candidates.sliceRows(0, 1).decodeRows().getFirst().length;
     return rowLocker
         .apply(candidates)
         .thenCompose(
@@ -156,13 +200,7 @@ final class LimitedLock {
 
   /** Returns the missing candidates, and lets a later read admit rows that have their keys. */
   private List<ByteBuffer> recordLockedKeys(RowBatch candidates, List<Result> results) {
-    int keyCount = candidates.decodeRows().getFirst().length;
-    List<byte[][]> keys =
-        results.stream()
-            .flatMap(result -> result.rows().decodeRows().stream())
-            .map(row -> Arrays.copyOfRange(row, row.length - keyCount, row.length))
-            .toList();
-    lockedKeys.addAll(listCandidates(RowBatch.encodeRows(keys)));
+    results.forEach(result -> lockedKeys.addAll(listKeys(result)));
     // An equal key can have other bytes than its candidate, as 1.0 and 1.00 do.
     seenCandidates.addAll(lockedKeys);
     List<ByteBuffer> missingKeys =
@@ -203,6 +241,7 @@ final class LimitedLock {
                     if (!keepsSnapshot) {
                       return readCandidates();
                     }
+                    inheritIndexes(newKeys, missingKeys);
                     List<ByteBuffer> next = Stream.concat(newKeys.stream(), kept.stream()).toList();
                     seenCandidates.addAll(next);
                     pendingCandidates = encodeCandidates(next);
@@ -237,6 +276,21 @@ final class LimitedLock {
     return found.subList(0, knownCount).stream()
         .filter(key -> !seenCandidates.contains(key) && buckets.contains(getBucket(key)))
         .toList();
+  }
+
+  /** Gives each new key the position of a missing candidate of its bucket. */
+  private void inheritIndexes(List<ByteBuffer> newKeys, List<ByteBuffer> missingKeys) {
+    var formerKeys = new ArrayList<>(missingKeys);
+    for (ByteBuffer key : newKeys) {
+      formerKeys.stream()
+          .filter(former -> getBucket(former) == getBucket(key))
+          .findFirst()
+          .ifPresent(
+              former -> {
+                formerKeys.remove(former);
+                candidateIndexes.compute(key, (_, _) -> candidateIndexes.get(former));
+              });
+    }
   }
 
   private static int getBucket(ByteBuffer candidate) {

@@ -529,6 +529,14 @@ final class ReadValidator {
     return TimeUnit.NANOSECONDS.toMillis(getElapsedNanos()) <= MAX_HOLD_MILLIS;
   }
 
+  TableSet getTables() {
+    return tables;
+  }
+
+  boolean hasTableOutsidePlan() {
+    return plan != null && !plan.tables().containsAll(tables);
+  }
+
   boolean hasPlan() {
     return plan != null;
   }
@@ -573,7 +581,9 @@ final class ReadValidator {
         && !(isAnchored() && needsTransaction)) {
       CutHints.of(client)
           .recordPlan(
-              firstStatement, plan.adaptToDurations(cutNanos, getElapsedNanos() - cutNanos));
+              firstStatement,
+              (plan.tables().equals(TableSet.ALL) ? plan.withTables(tables) : plan)
+                  .adaptToDurations(cutNanos, getElapsedNanos() - cutNanos));
     }
   }
 

@@ -31,6 +31,10 @@ final class StatementRetry<T> {
   private final TableSet ownTables;
   private final int maxDeadlockCount;
   private int attemptCount;
+
+  /** The attempts that ended at a table which their cut lacked. They do not count as failures. */
+  private int widenedCutCount;
+
   private int deadlockCount;
   private TableSet busyTables = TableSet.EMPTY;
   private boolean isAnchored;
@@ -88,11 +92,12 @@ final class StatementRetry<T> {
     if (error.hasSqlState(SqlState.DEADLOCK_DETECTED)
         && statement.canRepeatAfterDeadlock()
         && ++deadlockCount < maxDeadlockCount
-        && attemptCount < MAX_ATTEMPT_COUNT) {
+        && hasAttemptLeft()) {
       isAnchored = false;
       return repeatAttempt(statement, error, reads.describeReads(ownTables));
     }
-    if (!(error instanceof ReadConflictException) || attemptCount == MAX_ATTEMPT_COUNT) {
+    widenedCutCount += reads.hasTableOutsidePlan() ? 1 : 0;
+    if (!(error instanceof ReadConflictException) || !hasAttemptLeft()) {
       reads.releaseCut();
       // A plain copy keeps an enclosing statement from repeating all the attempts.
       throw error instanceof ReadConflictException ? new SqlException(error.getFields()) : error;
@@ -101,6 +106,10 @@ final class StatementRetry<T> {
     boolean staysOptimistic =
         attemptCount == 1 && !reads.hasPlan() && reads.getElapsedNanos() < SHORT_STATEMENT_NANOS;
     return repeatAttempt(statement, error, staysOptimistic ? null : choosePlan(reads));
+  }
+
+  private boolean hasAttemptLeft() {
+    return attemptCount - widenedCutCount < MAX_ATTEMPT_COUNT;
   }
 
   private CompletableFuture<T> repeatAttempt(
@@ -116,6 +125,12 @@ final class StatementRetry<T> {
   /** Also decides whether the next attempt {@link #isAnchored}. */
   private ReadPlan choosePlan(ReadValidator reads) {
     ReadPlan plan = reads.describeReads(ownTables);
+    if (widenedCutCount > 1 && !plan.writes() && ownTables.isEmpty()) {
+      // Each attempt finds one more table, and an exported cut holds commits for only a round trip.
+      plan = plan.withTables(TableSet.ALL);
+    } else if (plan.tables().equals(TableSet.ALL)) {
+      plan = plan.withTables(reads.getTables());
+    }
     boolean hasNewBusyTable = !busyTables.containsAll(reads.conflictTables);
     busyTables = busyTables.union(reads.conflictTables);
     if (isAnchored) {

@@ -57,6 +57,17 @@ public record ReadPlan(
     return readsAfterWrite && heldWriteMillis == 0;
   }
 
+  public ReadPlan withTables(TableSet newTables) {
+    return new ReadPlan(
+        newTables,
+        hasSeveralRounds,
+        writes,
+        readsAfterWrite,
+        heldWriteMillis,
+        holdMillis,
+        briefHoldMillis);
+  }
+
   public ReadPlan union(ReadPlan other) {
     return new ReadPlan(
         tables.union(other.tables),

@@ -516,7 +516,7 @@ class WaitingWriteTest {
   @Test
   @ExpectedToFail(
       value = "journal/bug-unchanged-key-deadlocks.md",
-      withExceptions = AssertionError.class)
+      withExceptions = DeadlockException.class)
   void upsertOfAnUpdatedRowPassesAnUpsertInATransaction() throws Exception {
     checkUpsertBesideWaitingUpsert("BEGIN; %s; COMMIT");
   }
@@ -535,7 +535,16 @@ class WaitingWriteTest {
     executeSql(holder, "COMMIT");
     rival.get();
 
-    assertThat(List.of(holderOutcome, rivalOutcome.get())).containsOnly("success");
+    List<String> outcomes = List.of(holderOutcome, rivalOutcome.get());
+    if (outcomes.contains("40P01") && outcomes.contains("success")) {
+      throw new DeadlockException();
+    }
+    assertThat(outcomes).containsOnly("success");
+  }
+
+  /** Separates the expected failure from any other. */
+  private static final class DeadlockException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   /**
@@ -720,6 +729,28 @@ class WaitingWriteTest {
                             connection,
                             "SELECT priority FROM jobs ORDER BY priority LIMIT 1 FOR UPDATE"))
                     .isIn(0L, 3L));
+    executeSql(holder, "COMMIT");
+    query.get();
+  }
+
+  /** The holder moves the first row to the end. */
+  @Test
+  void limitedLockAppliesItsOffsetInTheOrderOfItsSnapshot() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int PRIMARY KEY, priority int) WITH (shard_key = 'id')",
+        "INSERT INTO jobs VALUES (%d, 1), (%d, 2), (%d, 3)"
+            .formatted(bank.getKey(0), bank.getKey(1), bank.getKey(2)),
+        "BEGIN",
+        "UPDATE jobs SET priority = 9 WHERE priority = 1");
+    Future<?> query =
+        startWaiter(
+            connection ->
+                assertThat(
+                        queryLong(
+                            connection,
+                            "SELECT priority FROM jobs ORDER BY priority LIMIT 1 OFFSET 1 FOR UPDATE"))
+                    .isEqualTo(2));
     executeSql(holder, "COMMIT");
     query.get();
   }

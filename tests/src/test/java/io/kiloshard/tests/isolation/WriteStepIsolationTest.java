@@ -276,6 +276,29 @@ class WriteStepIsolationTest {
                     .formatted(bank.getKey(0))));
   }
 
+  /** Each table is read by a step of its own, and the first step is slow. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "BEGIN; UPDATE savings SET visits = 1"})
+  void queryOfManyTablesEndsBesideTransfers(String firstSql) throws Exception {
+    var query =
+        new StringBuilder(
+            "SELECT (SELECT sum(balance) FROM accounts WHERE pg_sleep(0.01) IS NOT NULL)");
+    try (Connection connection = bank.openConnection(0)) {
+      for (int index = 0; index < 14; index++) {
+        executeSql(
+            connection, "CREATE TABLE part_%d (id int) WITH (shard_key = 'id')".formatted(index));
+        query.append(" + (SELECT count(*) FROM part_%d)".formatted(index));
+      }
+    }
+    bank.runBeside(
+        bank::transferBetweenAccounts,
+        1,
+        connection -> {
+          executeSql(connection, firstSql);
+          assertThat(queryLong(connection, query.toString())).isZero();
+        });
+  }
+
   /** The lock query of a repeated DELETE needs the UPDATE privilege. */
   @Test
   void repeatedDeleteNeedsNoUpdatePrivilege() throws Exception {
