@@ -26,6 +26,9 @@ At first every candidate before a locked row was locked. A model tester got 29 l
 and so [acts as if sent later](bug-write-changes-later-rows.md#statements-that-act-as-if-sent-after-their-wait). That is also the fallback for a join, a shared lock or a role that may not read `xmax`. The test is `WaitingWriteTest.limitedLockMixesNoSnapshots`,
 and `limited_lock_stress` had no gap.
 
+**OFFSET.** A model tester changed a sort key during the wait. The locked rows were merged by their new values, so OFFSET skipped another row than in PostgreSQL. They now keep their candidates' order
+(`limitedLockAppliesItsOffsetInTheOrderOfItsSnapshot`).
+
 **Not built.** A portal that locks each candidate under the first snapshot. PostgreSQL checks an index condition again on the row's newest version, so the lock could use only the shard key, and would scan all its rows for each missing candidate.
 
 **What remains.** A subquery that the statement ran before its candidates keeps the first snapshot. A row that gets a new key and also sorts behind all 32 spare candidates is dropped, while the first snapshot is kept.
