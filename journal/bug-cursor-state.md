@@ -23,6 +23,9 @@ its locks and sequence calls to the fetch. A sorted query still locks all its ro
 **Parameters that the proxy holds.** A model tester saw that a cursor on `current_setting` without FROM ignored a SET LOCAL before its first FETCH, because DECLARE evaluated it.
 Such a query now starts at its first FETCH. A query with tables has the values of `application_name` and similar parameters in its text, so its fetch gets `0A000` while one that it can read differs.
 
+**DDL.** A model tester found that a sorted cursor kept its values after the table that its function reads was renamed or dropped, or after CREATE OR REPLACE with a comment. A regular expression
+had classified the statement. `DdlChanges` now reads its tokens.
+
 **Limited and nested locks.** A portal that locks rows of several shards with LIMIT, or locks or calls `nextval` in a subquery, cannot start at its Bind. Its lock is a statement of its own, whose keys are unknown then.
 It saw its transaction's later writes, and now gets `0A000` after one (`unstartedPortalIsRefusedAfterAWriteOfItsTable`). Above READ COMMITTED, its Bind fixes the transaction's snapshot.
 

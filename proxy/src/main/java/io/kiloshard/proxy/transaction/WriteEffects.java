@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.sql.ddl.DdlChanges;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
@@ -12,11 +13,6 @@ import java.util.regex.Pattern;
 /** Decides whether a request can have changed data, so that a repetition would be visible. */
 public final class WriteEffects {
   private static final Set<String> EMPTY_WRITE_TAGS = Set.of("INSERT 0 0", "UPDATE 0", "DELETE 0");
-
-  /** The DDL that can change existing rows or a user's function. */
-  private static final Pattern CHANGING_DDL =
-      Pattern.compile(
-          "(?is)\\b(truncate\\b|alter\\s+table\\b.*\\btype\\b|replace\\s+function\\s++(?!\"?kiloshard))");
 
   private WriteEffects() {}
 
@@ -64,7 +60,7 @@ public final class WriteEffects {
             && !WriteScope.EMPTY.equals(statement.writeScope());
     return locksCopies
             || statement.access() == ShardStatement.Access.DDL
-                && CHANGING_DDL.matcher(statement.sql()).find()
+                && DdlChanges.mayChangeFunctionResults(statement.sql())
         ? TableSet.ALL
         : TableSet.EMPTY;
   }

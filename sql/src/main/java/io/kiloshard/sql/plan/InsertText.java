@@ -517,7 +517,12 @@ public final class InsertText {
   private Map<Span, String> findExcludedColumns() {
     var references = new HashMap<Span, String>();
     for (var cursor = new TokenCursor(suffix); !cursor.isAtEnd(); cursor.next()) {
-      if (cursor.peek().isIdentifier() && cursor.peek().value().equals("excluded")) {
+      if (cursor.isAt(".")) {
+        // A column can have that name.
+        cursor.next();
+      } else if (cursor.peek().isIdentifier()
+          && cursor.peek().value().equals("excluded")
+          && (cursor.peek(1).is(".") || table.findColumn("excluded").isEmpty())) {
         String name =
             cursor.peek(1).is(".") && cursor.peek(2).isIdentifier() ? cursor.peek(2).value() : "";
         references.put(new Span(cursor.peek().start(), cursor.peek(2).end()), name);

@@ -67,7 +67,10 @@ public record KeySql(Table table, GlobalUniqueKey key) {
         skipTypeWords(cursor);
       } else if (token.is("extract") && isKeyword(token, sql) && cursor.acceptTokens("(")) {
         cursor.next();
-      } else if (token.isIdentifier() && !isKeyword(token, sql) && !cursor.isAtAny("(", ".")) {
+      } else if (token.is(".") && !cursor.isAtEnd() && !cursor.peek(1).is(".")) {
+        // A field, or the name of a qualified function.
+        cursor.next();
+      } else if (token.isIdentifier() && !isKeyword(token, sql) && !cursor.isAtAny("(", ".", "=>")) {
         names.add(token);
       }
     }

@@ -121,3 +121,12 @@ INSERT INTO letters VALUES (103, 1)
 COMMIT
 INSERT INTO letters VALUES (104, 1)
 SELECT * FROM signups WHERE user_id > 100 ORDER BY 1
+-- A name in a global key or an upsert can equal a column's without being one.
+CREATE TYPE address AS (city text)
+CREATE FUNCTION fold_case(city text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)'
+CREATE TABLE shops (id int, city text, location address, excluded bool) WITH (shard_key = 'id')
+CREATE UNIQUE INDEX ON shops (fold_case(city => city), ((location).city))
+INSERT INTO shops VALUES (1, 'a', '(b)', false)
+INSERT INTO shops VALUES (2, 'A', '(b)', true)
+INSERT INTO shops VALUES (2, 'A', '(b)', true) ON CONFLICT (fold_case(city => city), ((location).city)) DO UPDATE SET excluded = excluded.excluded RETURNING shops.excluded
+SELECT * FROM shops

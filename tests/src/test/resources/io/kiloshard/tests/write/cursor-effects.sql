@@ -169,7 +169,14 @@ REFUSED FETCH 1 sorted
 ROLLBACK
 BEGIN
 DECLARE sorted CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
-CREATE OR REPLACE FUNCTION get_factor() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 7; END'
+ALTER TABLE alarms ADD type text
+FETCH 1 sorted
+CREATE OR REPLACE /* comment */ FUNCTION get_factor() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 7; END'
+REFUSED FETCH 1 sorted
+ROLLBACK
+BEGIN
+DECLARE sorted CURSOR FOR SELECT get_factor() FROM readings ORDER BY sensor_id
+ALTER TABLE scales RENAME TO old_scales
 REFUSED FETCH 1 sorted
 ROLLBACK
 -- The first FETCH evaluates a query without tables, and no cursor misses a parameter that the proxy holds.
