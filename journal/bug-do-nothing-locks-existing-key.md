@@ -19,3 +19,6 @@ because of the holder's *other* keys. So the holder is read again, and the state
 afterwards, six clients ran the test's contended statements about 37,000 times through seven rounds of `shard add` and `shard remove` without a `40P01`.
 
 **Tests.** `InterleavingTest.skippedInsertLocksNoRow`, `skippedInsertOfAQueryLocksNoRow` and `skippedInsertWaitsForTheWriterOfItsKey`.
+
+**A local conflict target.** A model tester found that `ON CONFLICT (tenant, id) DO NOTHING` still locked the skipped row through its other, global key (`skipped_upsert_locks_row`). Such a statement now reserves only the keys
+that no row has, which costs two reads. If a row with an existing key is inserted after all, its claim follows the write, as for an UPDATE (`skippedInsertLocksNoRow`).

@@ -337,9 +337,13 @@ class InterleavingTest {
     assertThat(tryExecuteSql(other, insert.formatted(secondKey))).isEqualTo("23505");
   }
 
-  @Test
-  void skippedInsertLocksNoRow() throws SQLException {
-    String skippedInsert = formatInsert(secondKey, "a") + " ON CONFLICT DO NOTHING";
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skippedInsertLocksNoRow(boolean conflictsOnLocalKey) throws SQLException {
+    String skippedInsert =
+        conflictsOnLocalKey
+            ? formatInsert(firstKey, "a") + " ON CONFLICT (id) DO NOTHING"
+            : formatInsert(secondKey, "a") + " ON CONFLICT DO NOTHING";
     executeSql(holder, formatInsert(firstKey, "a"));
     executeSql(holder, "BEGIN", skippedInsert);
 

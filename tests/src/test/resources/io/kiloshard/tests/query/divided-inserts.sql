@@ -130,3 +130,11 @@ INSERT INTO shops VALUES (1, 'a', '(b)', false)
 INSERT INTO shops VALUES (2, 'A', '(b)', true)
 INSERT INTO shops VALUES (2, 'A', '(b)', true) ON CONFLICT (fold_case(city => city), ((location).city)) DO UPDATE SET excluded = excluded.excluded RETURNING shops.excluded
 SELECT * FROM shops
+-- A row that its local key does not skip still violates a global key.
+CREATE TABLE logins (id int PRIMARY KEY, email text UNIQUE) WITH (shard_key = 'id')
+INSERT INTO logins SELECT n, n FROM generate_series(1, 4) n
+INSERT INTO logins VALUES (1, '1'), (2, '3'), (5, '5') ON CONFLICT (id) DO NOTHING
+INSERT INTO logins VALUES (6, '1') ON CONFLICT (id) DO NOTHING
+INSERT INTO logins VALUES (6, '2') ON CONFLICT (id) DO NOTHING
+INSERT INTO logins VALUES (1, '1'), (6, '3') ON CONFLICT (id) DO NOTHING
+SELECT * FROM logins ORDER BY 1
