@@ -6,9 +6,9 @@ statements on other rows got `53300`.
 | Cause | Fix | Test |
 |---|---|---|
 | The proxy's helper queries had unknown effects, so they waited for every fence | `Effects.READS_CATALOGS` | `InterruptedCommitTest.unresolvedPartsDelayNoStatementOnAnotherTable` |
-| After a restart, an agent knew only the tables that a prepared transaction had locked | A part stores up to three buckets in the key of an advisory lock, which PostgreSQL keeps with it | `ShardRestartTest.inheritedTransactionFencesOnlyItsBuckets` |
+| After a restart, an agent knew only the tables that a prepared transaction had locked | A part stores its shard keys and buckets in the keys of advisory locks, which PostgreSQL keeps with it | `ShardRestartTest.inheritedTransactionFencesOnlyItsKeysAndBuckets` |
 
-The transaction's name could hold the buckets too, but the previous release could not parse it after a failover.
+The first fix used one lock for up to three buckets, and fenced whole tables beyond that. A part with an incomplete set of locks still fences its tables. The transaction's name could hold the buckets too, but the previous release could not parse it after a failover.
 
-- **Cost.** One more prepared call before PREPARE, in the same round trip. Not measured.
-- **Limit.** An inherited fence covers whole buckets, and whole tables for a part with more than three. A query that calls a function which reads any table waits for all fences in its buckets.
+- **Cost.** One more prepared call before PREPARE, in the same round trip, with 3 locks for one shard key and at most 73. Not measured.
+- **Limit.** An inherited fence covers its keys in every table that a prepared transaction has locked, and those whole tables if the part wrote a reference table. A query that calls a function which reads any table waits for all fences in its buckets.

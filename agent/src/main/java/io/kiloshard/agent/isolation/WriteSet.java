@@ -15,6 +15,7 @@ public final class WriteSet {
 
   private final List<Footprint> footprints = new ArrayList<>(2);
   private @Nullable Footprint union;
+  private boolean hasLockedRows;
 
   /** The buckets that the transaction has written on its other shards. */
   BucketSet remoteBuckets = BucketSet.ALL;
@@ -23,7 +24,7 @@ public final class WriteSet {
   long commitStartTime;
 
   public void addRows(Footprint footprint) {
-    addLockedRows(footprint);
+    extendUnion(footprint);
     if (footprints.size() == MAX_FOOTPRINT_COUNT) {
       Footprint merged = footprints.stream().reduce(footprint, Footprint::union);
       footprints.clear();
@@ -35,6 +36,16 @@ public final class WriteSet {
 
   /** Adds rows that need no fence, because a table lock keeps statements from them. */
   public void addLockedRows(Footprint footprint) {
+    hasLockedRows = true;
+    extendUnion(footprint);
+  }
+
+  /** Returns at most {@link #MAX_FOOTPRINT_COUNT} footprints that cover all added rows. */
+  public List<Footprint> listFootprints() {
+    return hasLockedRows ? List.of(getUnion()) : List.copyOf(footprints);
+  }
+
+  private void extendUnion(Footprint footprint) {
     union = union == null ? footprint : union.union(footprint);
   }
 

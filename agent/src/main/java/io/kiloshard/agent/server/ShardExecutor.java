@@ -324,7 +324,7 @@ public final class ShardExecutor {
   private ShardExecutor startServing(InheritedTransactions inherited) {
     inherited
         .names()
-        .forEach(name -> transactions.inheritPrepared(name, inherited.getFootprint(name)));
+        .forEach(name -> transactions.inheritPrepared(name, inherited.listFootprints(name)));
     shard
         .runtime()
         .getGate()

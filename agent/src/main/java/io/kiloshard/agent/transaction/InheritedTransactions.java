@@ -5,9 +5,7 @@ import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PreparedName;
-import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.TableSet;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  *     partitions
  */
 public record InheritedTransactions(
-    List<PreparedName> names, TableSet lockedTables, Map<PreparedName, BucketSet> bucketsByName) {
+    List<PreparedName> names,
+    TableSet lockedTables,
+    Map<PreparedName, List<Footprint>> footprintsByName) {
   private static final String SELECT_LOCKED_TABLES =
       """
       SELECT DISTINCT n.nspname, c.relname
@@ -51,9 +51,8 @@ public record InheritedTransactions(
   }
 
   /** Returns the rows that the transaction {@code name} may have written or locked. */
-  public Footprint getFootprint(PreparedName name) {
-    return new Footprint(
-        lockedTables, bucketsByName.getOrDefault(name, BucketSet.ALL), ShardCall.ANY_KEY);
+  public List<Footprint> listFootprints(PreparedName name) {
+    return footprintsByName.getOrDefault(name, List.of(Footprint.ofTables(lockedTables)));
   }
 
   public static InheritedTransactions load(Connection connection) throws SQLException {
@@ -72,7 +71,8 @@ public record InheritedTransactions(
         tables.add(new TableName(rows.getString(1), rows.getString(2)));
       }
     }
+    TableSet lockedTables = TableSet.of(tables).union(TableSet.OTHER_LOCKS);
     return new InheritedTransactions(
-        names, TableSet.of(tables).union(TableSet.OTHER_LOCKS), PreparedBuckets.load(connection));
+        names, lockedTables, PreparedFootprints.load(connection, lockedTables));
   }
 }

@@ -126,14 +126,14 @@ public final class Transaction extends TransactionPart {
   }
 
   /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
-  void inheritPrepared(PreparedName name, Footprint footprint) {
-    writes.addRows(footprint);
+  void inheritPrepared(PreparedName name, List<Footprint> footprints) {
+    footprints.forEach(writes::addRows);
     shard
         .writes()
         .inheritTransaction(
             id,
             InheritedTransactions.findWrittenTables(
-                footprint.tables(), shard.runtime().getCatalog()));
+                writes.getUnion().tables(), shard.runtime().getCatalog()));
     changesCatalog = true;
     changesSchema = true;
     registerAtGate(false, BucketSet.ALL);
@@ -465,7 +465,7 @@ public final class Transaction extends TransactionPart {
   protected CompletableFuture<ShardReply> sendPrepare(PreparedName name) {
     return backend
         .commit(
-            PreparedBuckets.createCommand(writes.getUnion().buckets()).stream().toList(),
+            PreparedFootprints.createCommand(writes.listFootprints()).stream().toList(),
             CommitCounter.createMarkCommand(),
             Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))
         .thenApply(

@@ -111,9 +111,9 @@ public final class TransactionTable implements TransactionControl {
             .anyMatch(transaction -> nowNanos - transaction.startNanos > LONG_TRANSACTION_NANOS);
   }
 
-  public void inheritPrepared(PreparedName name, Footprint footprint) {
+  public void inheritPrepared(PreparedName name, List<Footprint> footprints) {
     hasLongTransaction = true;
-    createTransaction(name.transactionId(), this).inheritPrepared(name, footprint);
+    createTransaction(name.transactionId(), this).inheritPrepared(name, footprints);
   }
 
   public void executeStatement(PendingStatement statement, Participation participation) {

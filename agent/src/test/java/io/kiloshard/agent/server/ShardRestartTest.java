@@ -20,6 +20,7 @@ import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Execute;
@@ -37,6 +38,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -86,10 +88,19 @@ class ShardRestartTest extends AgentFixture {
   }
 
   @Test
-  void inheritedTransactionFencesOnlyItsBuckets() throws Exception {
-    proxy.runWrite("INSERT INTO items VALUES (2)");
+  void inheritedTransactionFencesOnlyItsKeysAndBuckets() throws Exception {
+    long negativeKeyHash = Long.MIN_VALUE | (1L << 31) | 7;
+    long keyHash = (5L << 40) | 8;
+    BucketSet buckets = BucketSet.of(0, 25, 26, 500, 1023);
     Participation prepared = createTransaction();
-    proxy.runWrite(prepared, "INSERT INTO items VALUES (1)");
+    List<Execute> writes =
+        List.of(
+            createRequest(prepared, "INSERT INTO items VALUES (1)", buckets, ShardCall.ANY_KEY),
+            createRequest(
+                prepared, "INSERT INTO items VALUES (2)", BucketSet.of(7), negativeKeyHash),
+            createRequest(prepared, "INSERT INTO items VALUES (3)", BucketSet.of(8), keyHash));
+    writes.forEach(
+        write -> assertThat(awaitText(proxy.sendRequest(write))).isEqualTo("INSERT 0 1"));
     // The outcome depends on shard 1, which never answers.
     proxy.sendRequest(new End(0, Step.PREPARE, prepared.id(), 1)).join();
     long epoch = agent.getRuntime().getEpoch();
@@ -97,25 +108,39 @@ class ShardRestartTest extends AgentFixture {
     agent.getPostgres().startServer();
     agent.waitForEpochAfter(epoch);
 
-    var fencedRead = proxy.sendStatement(null, Access.READ, "SELECT count(*) FROM items");
-    var otherRead =
-        new Execute(
-            0,
-            ShardCall.ofText(Access.READ, "SELECT id FROM items WHERE id = 2"),
-            proxy.settings,
-            null,
-            BucketSet.of(2),
-            proxy.catalogVersion,
-            null,
-            2,
-            1500,
-            0);
+    var fencedReads = new ArrayList<CompletableFuture<ShardReply>>();
+    buckets.stream().forEach(bucket -> fencedReads.add(countItems(BucketSet.of(bucket), bucket)));
+    fencedReads.add(countItems(BucketSet.of(7), negativeKeyHash));
+    fencedReads.add(countItems(BucketSet.of(8), keyHash));
+    fencedReads.add(countItems(BucketSet.of(8), ShardCall.ANY_KEY));
+    BucketSet otherBuckets = BucketSet.ALL.subtract(buckets).subtract(BucketSet.of(7, 8));
     try {
-      assertThat(awaitText(proxy.sendRequest(otherRead))).isEqualTo("2");
+      assertThat(awaitText(countItems(otherBuckets, ShardCall.ANY_KEY))).isEqualTo("0");
+      assertThat(awaitText(countItems(BucketSet.of(8), 8))).isEqualTo("0");
     } finally {
       proxy.runStep(prepared, Step.COMMIT_PREPARED);
     }
-    assertThat(awaitText(fencedRead)).isEqualTo("2");
+    assertThat(fencedReads).map(TestProxy::awaitText).containsOnly("3");
+  }
+
+  private CompletableFuture<ShardReply> countItems(BucketSet buckets, long keyHash) {
+    return proxy.sendRequest(createRequest(null, "SELECT count(*) FROM items", buckets, keyHash));
+  }
+
+  private Execute createRequest(
+      Participation transaction, String sql, BucketSet buckets, long keyHash) {
+    return new Execute(
+        0,
+        ShardCall.ofText(transaction == null ? Access.READ : Access.BATCHED_WRITE, sql)
+            .withRouting(keyHash, false),
+        proxy.settings,
+        null,
+        buckets,
+        proxy.catalogVersion,
+        transaction,
+        2,
+        5000,
+        0);
   }
 
   @Test
