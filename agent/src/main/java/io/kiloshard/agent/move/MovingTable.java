@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.RowHistory;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -11,7 +12,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +25,7 @@ import java.util.stream.Stream;
  * @param resetVersion see {@link RowHistory#getResetVersion}
  * @param inexactColumns those whose values logical decoding does not deliver exactly
  * @param compositeColumns those that cannot be compared with an untyped literal
- * @param actionColumns those that a foreign key action can assign
+ * @param actionColumns those that a foreign key action, or a trigger that it fires, can assign
  * @param followsReferenceTable whether a write to a reference table can change rows of this one. It
  *     then changes them on the target too, independently of the stream
  * @param hasCascadedDeletes whether such a write can only delete rows. After an updating action, a
@@ -30,6 +33,8 @@ import java.util.stream.Stream;
  * @param copiedGeneratedColumns all stored generated columns, if the target might compute another
  *     value for one, because a function can have been replaced or a conversion to text depends on
  *     settings
+ * @param stringColumns those whose base type is bytea, text or varchar
+ * @param byteStringColumns those whose base type is bytea
  */
 record MovingTable(
     Table table,
@@ -39,7 +44,12 @@ record MovingTable(
     Set<String> actionColumns,
     boolean followsReferenceTable,
     boolean hasCascadedDeletes,
-    Set<String> copiedGeneratedColumns) {
+    Set<String> copiedGeneratedColumns,
+    Set<String> stringColumns,
+    Set<String> byteStringColumns) {
+
+  /** The text of 1,600 columns with strings of this length stays below PostgreSQL's 1 GB. */
+  static final int MAX_SHORT_STRING_BYTES = 64 * 1024;
 
   /** Comparing these is much faster than hashing a row, even without an index. */
   private static final Set<Integer> FAST_TYPES =
@@ -77,7 +87,12 @@ record MovingTable(
                       WHERE adrelid = t.oid AND a.attgenerated = 's'
                         AND (adbin::text ~ 'XMLEXPR|:resultcollid [1-9][0-9]* :coerceformat'
                              OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (d.tableoid, d.oid)
-                                           AND refclassid = 'pg_proc'::regclass))))
+                                           AND refclassid = 'pg_proc'::regclass)))),
+             ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                    WHERE attrelid = t.oid
+                      AND typoutput IN ('pg_catalog.byteaout'::regproc, 'pg_catalog.textout'::regproc, 'pg_catalog.varcharout'::regproc)),
+             ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                    WHERE attrelid = t.oid AND typoutput = 'pg_catalog.byteaout'::regproc)
         FROM (SELECT to_regclass(name)::oid, number
             FROM pg_catalog.unnest(?::text[]) WITH ORDINALITY n(name, number)) t(oid, number)
       ORDER BY number
@@ -95,19 +110,36 @@ record MovingTable(
       var described = new ArrayList<MovingTable>();
       while (row.next()) {
         Table table = tables.get(described.size());
+        var actionColumns = new HashSet<>(readNames(row, 3));
+        if (!actionColumns.isEmpty() && row.getBoolean(4)) {
+          actionColumns.addAll(listTriggerColumns(catalog, table));
+        }
         described.add(
             new MovingTable(
                 table,
                 catalog.getRowHistory().getResetVersion(table.name()),
                 readNames(row, 1),
                 readNames(row, 2),
-                readNames(row, 3),
+                actionColumns,
                 row.getBoolean(4),
                 row.getBoolean(5),
-                readNames(row, 6)));
+                readNames(row, 6),
+                readNames(row, 7),
+                readNames(row, 8)));
       }
       return described;
     }
+  }
+
+  /** Returns the columns that a trigger of {@code table} or of a related partition can assign. */
+  static List<String> listTriggerColumns(Catalog catalog, Table table) {
+    List<Table> relatedTables =
+        catalog.tables().stream()
+            .filter(other -> Objects.equals(other.findPartitionRoot(), table.findPartitionRoot()))
+            .toList();
+    return table.listStoredColumnNames().stream()
+        .filter(name -> relatedTables.stream().anyMatch(other -> other.mayAssignByTrigger(name)))
+        .toList();
   }
 
   /** Tests whether the table has been dropped or truncated since its description. */
@@ -137,6 +169,27 @@ record MovingTable(
         .collect(Collectors.joining(", "));
   }
 
+  /** As {@link #formatExactValues} for all columns, with a digest in place of a long string. */
+  String formatChecksumValues() {
+    return table.columns().stream()
+        .map(Column::name)
+        .map(
+            name ->
+                stringColumns.contains(name)
+                    ? "CASE WHEN %s > %d THEN pg_catalog.md5(t.%s) ELSE t.%3$s::pg_catalog.text END"
+                        .formatted(
+                            formatLength(name),
+                            MAX_SHORT_STRING_BYTES,
+                            SqlText.quoteIdentifier(name))
+                    : formatExactValues(List.of(name)))
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Returns an expression for the bytes in one of {@link #stringColumns}. It reads no TOAST. */
+  static String formatLength(String columnName) {
+    return "pg_catalog.octet_length(t." + SqlText.quoteIdentifier(columnName) + ")";
+  }
+
   /** {@code identity} names the columns whose old values the stream has. */
   ChangedRows createChangedRows(List<String> identity) {
     List<String> storedNames = table.listStoredColumnNames();
@@ -159,7 +212,7 @@ record MovingTable(
     return tables.stream().map(table -> table.name().toSql()).toArray(String[]::new);
   }
 
-  private static Set<String> readNames(ResultSet row, int columnNumber) throws SQLException {
+  static Set<String> readNames(ResultSet row, int columnNumber) throws SQLException {
     return Set.copyOf(List.of((String[]) row.getArray(columnNumber).getArray()));
   }
 }

@@ -43,6 +43,7 @@ public final class CutExport {
                                 false,
                                 true,
                                 TIMEOUT_MILLIS,
+                                false,
                                 false),
                             new TakeCut(shardId, copy.getId(), LOWEST_TIMESTAMP),
                             // This succeeds only if the hold has lasted.

@@ -80,6 +80,7 @@ public final class ClaimStore {
   private final ShardStatement lockRows;
   private final ShardStatement lockRowsForUpdate;
   private final ShardStatement findRows;
+  private final ShardStatement findRowsBesideHolders;
   private final ShardStatement findHeldClaims;
   private final ShardStatement findCommittedRow;
 
@@ -150,6 +151,12 @@ public final class ClaimStore {
         createStatement(Access.WRITE, table, rowLock + (sql.isPlain() ? "KEY SHARE)" : "SHARE)"));
     lockRowsForUpdate = createStatement(Access.WRITE, table, rowLock + "NO KEY UPDATE)");
     findRows = createStatement(Access.READ, table, search + " OFFSET 0)");
+    findRowsBesideHolders =
+        createStatement(
+            Access.READ,
+            table,
+            "%s AND %s <> k.shard_key OFFSET 0)"
+                .formatted(search, KeySql.formatShardKey(table, "t")));
     findHeldClaims =
         createStatement(
             Access.READ,
@@ -218,23 +225,39 @@ public final class ClaimStore {
       ShardGateway gateway,
       BucketSet buckets,
       Function<List<Claim>, CompletableFuture<Void>> action) {
+    return visitRows(gateway, buckets, _ -> "true", action);
+  }
+
+  /** Visits only the rows {@code t} that match the condition for their shard's buckets. */
+  CompletableFuture<Void> visitRows(
+      ShardGateway gateway,
+      BucketSet buckets,
+      Function<BucketSet, String> conditionFactory,
+      Function<List<Claim>, CompletableFuture<Void>> action) {
     if (buckets.isEmpty()) {
       return completedFuture(null);
     }
-    String query =
-        "SELECT %s, %s FROM %s t"
-            .formatted(
-                sql.formatKeyColumns("t"), KeySql.formatShardKey(table, "t"), table.name().toSql());
-    var statement =
-        new ShardStatement(
-            query, query + " WHERE " + table.formatBucketFilter("t", 1), new int[0], Access.READ);
     return gateway
-        .scatterCall(buckets, _ -> new ShardCall(statement, Parameters.EMPTY))
+        .scatterCall(buckets, share -> createScan(conditionFactory.apply(share)))
         .thenCompose(
             replies ->
                 Results.consumeBatches(
                     concatenateReplies(replies), rows -> action.apply(decodeClaims(rows))))
         .thenRun(() -> {});
+  }
+
+  private ShardCall createScan(String condition) {
+    String query =
+        "SELECT %s, %s FROM %s t WHERE %s"
+            .formatted(
+                sql.formatKeyColumns("t"),
+                KeySql.formatShardKey(table, "t"),
+                table.name().toSql(),
+                condition);
+    return new ShardCall(
+        new ShardStatement(
+            query, query + " AND " + table.formatBucketFilter("t", 1), new int[0], Access.READ),
+        Parameters.EMPTY);
   }
 
   private static List<Claim> decodeClaims(RowBatch rows) {
@@ -244,7 +267,7 @@ public final class ClaimStore {
         .toList();
   }
 
-  private CompletableFuture<Void> claimBatch(ShardGateway gateway, List<Claim> claims) {
+  CompletableFuture<Void> claimBatch(ShardGateway gateway, List<Claim> claims) {
     return claimWrittenKeys(gateway, claims)
         .thenAccept(
             duplicate -> {
@@ -392,6 +415,18 @@ public final class ClaimStore {
                 .scatterCall(BucketSet.ALL, _ -> new ShardCall(findRows, createArguments(claims)))
                 .thenCompose(ClaimStore::collectRows);
     return rows.thenApply(found -> !found.isEmpty());
+  }
+
+  /**
+   * Tests whether the shard of a holder in {@code claims} has a second row with its key. A move
+   * stores an outdated copy even if an owned row has taken its key since.
+   */
+  CompletableFuture<Boolean> hasCopyBesideHolder(ShardGateway gateway, List<Claim> claims) {
+    return claims.isEmpty()
+        ? completedFuture(false)
+        : scatterRecords(gateway, findRowsBesideHolders, claims, this::getRowBucket)
+            .thenCompose(ClaimStore::collectRows)
+            .thenApply(rows -> !rows.isEmpty());
   }
 
   /** Returns the shard key of each version in a result of {@link #readClaim}. */
