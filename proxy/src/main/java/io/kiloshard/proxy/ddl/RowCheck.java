@@ -2,6 +2,7 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.proxy.engine.ReferenceCopies;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.Buckets;
@@ -31,12 +32,7 @@ record RowCheck(
   }
 
   static RowCheck requireEqualCopies(Table table, SqlException error) {
-    return new RowCheck(
-        "SELECT coalesce(sum(hashtextextended((t.*)::text, 0)), 0) FROM "
-            + table.name().toSql()
-            + " t",
-        null,
-        error);
+    return new RowCheck(ReferenceCopies.formatChecksumQuery(table), null, error);
   }
 
   /** Requires that the routing ID of each row carries the row's bucket. */

@@ -19,6 +19,7 @@ import io.kiloshard.sql.plan.LimitNode;
 import io.kiloshard.sql.plan.LocateRowsNode;
 import io.kiloshard.sql.plan.LockReferenceRowsNode;
 import io.kiloshard.sql.plan.LockReferenceTablesNode;
+import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
 import io.kiloshard.sql.plan.LockRowsNode;
 import io.kiloshard.sql.plan.LookupJoinNode;
 import io.kiloshard.sql.plan.MergeNode;
@@ -103,6 +104,9 @@ final class PlanCompiler {
               maxBytes);
       case LockReferenceTablesNode node ->
           new LockReferenceTablesOperator(node.tables(), compileNode(node.input()));
+      case CheckReferenceCopiesNode node ->
+          new CheckReferenceCopiesOperator(
+              node.lockedTables(), node.changedTables(), compileNode(node.input()));
       case ModifyNode node -> new ModifyOperator(node.query());
       case WithNode node ->
           new WithOperator(

@@ -90,6 +90,13 @@ public final class ReferenceCopies {
             });
   }
 
+  /** Returns a query whose one value is the same on equal copies of {@code table}. */
+  public static String formatChecksumQuery(Table table) {
+    return "SELECT coalesce(sum(hashtextextended((t.*)::text, 0)), 0) FROM "
+        + table.name().toSql()
+        + " t";
+  }
+
   private static ShardCall createLockCall(Table table, String mode) {
     ShardStatement lock =
         ShardStatement.ofTableWrite(

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The tables that one phase of a write can read and change, through foreign key actions and
@@ -204,6 +206,24 @@ public final class WriteReach {
             "Change search_path, or qualify the name in the function.");
       }
     }
+  }
+
+  /** Returns the reference tables that foreign key actions change, on each copy by itself. */
+  public Set<Table> findChangedReferenceTables() {
+    return streamReferenceWrites().map(Write::table).collect(Collectors.toSet());
+  }
+
+  /** Returns the tables that the BEFORE triggers of those changes read. */
+  public Set<Table> findReferenceTriggerReads() {
+    return streamReferenceWrites()
+        .flatMap(write -> listTriggers(write, true).stream())
+        .flatMap(trigger -> trigger.access().reads().stream())
+        .flatMap(name -> catalog.findTable(name).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<Write> streamReferenceWrites() {
+    return visitedWrites.stream().filter(write -> write.table.kind() == Table.Kind.REFERENCE);
   }
 
   public boolean mayChange(Table table) {

@@ -7,6 +7,7 @@ package io.kiloshard.sql.plan;
 public sealed interface PlanNode
     permits LockReferenceRowsNode,
         LockReferenceTablesNode,
+        CheckReferenceCopiesNode,
         UniqueKeyNode,
         AlternativesNode,
         AtomicNode,

@@ -26,10 +26,14 @@ import io.kiloshard.sql.syntax.Splicer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.HashSet;
+import java.util.stream.Stream;
+import io.kiloshard.sql.analysis.WriteReach;
+import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Plans FOR UPDATE and FOR NO KEY UPDATE of reference tables. See journal/reference-locks.md. */
+/** Plans the locks on reference tables, for FOR UPDATE, FOR NO KEY UPDATE and triggers. See journal/reference-locks.md. */
 final class ReferenceLockPlanner {
   private record LockedSource(Source source, LockingClause clause) {
     Table getTable() {
@@ -64,6 +68,37 @@ final class ReferenceLockPlanner {
       StatementPlanner planner,
       TypedStatement statement,
       Function<TypedStatement, PlanNode> nodeFactory) {
+    return addCopyCheck(statement.analysis(), addRowLocks(planner, statement, nodeFactory));
+  }
+
+  /** See {@link CheckReferenceCopiesNode}. */
+  private static PlanNode addCopyCheck(Analysis analysis, PlanNode input) {
+    var readTables = new HashSet<Table>();
+    var changedTables = new HashSet<Table>();
+    for (Block write : analysis.writes()) {
+      Table target = write.findWrittenTable();
+      if (target != null && target.kind() == Table.Kind.REFERENCE && target.hasCascades()) {
+        WriteReach reach = WriteReach.findEndPhase(analysis.catalog(), write);
+        readTables.addAll(reach.findReferenceTriggerReads());
+        changedTables.addAll(reach.findChangedReferenceTables());
+      }
+    }
+    return readTables.isEmpty()
+        ? input
+        : new CheckReferenceCopiesNode(
+            sortTables(Stream.concat(readTables.stream(), changedTables.stream())),
+            sortTables(changedTables.stream()),
+            input);
+  }
+
+  private static List<Table> sortTables(Stream<Table> tables) {
+    return tables.distinct().sorted(Comparator.comparing(table -> table.name().toSql())).toList();
+  }
+
+  private static PlanNode addRowLocks(
+      StatementPlanner planner,
+      TypedStatement statement,
+      Function<TypedStatement, PlanNode> nodeFactory) {
     var locks = new ReferenceLockPlanner(statement);
     if (locks.lockedSources.isEmpty()) {
       return nodeFactory.apply(statement);
@@ -75,11 +110,7 @@ final class ReferenceLockPlanner {
                     TypedStatement.describeStatement(
                         planner, planner.parseText(sql, statement.getParameterTypes()))))
         : new LockReferenceTablesNode(
-            locks.lockedSources.stream()
-                .map(LockedSource::getTable)
-                .distinct()
-                .sorted(Comparator.comparing(table -> table.name().toSql()))
-                .toList(),
+            sortTables(locks.lockedSources.stream().map(LockedSource::getTable)),
             nodeFactory.apply(statement));
   }
 

@@ -1,12 +1,14 @@
 package io.kiloshard.tests.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -121,12 +123,70 @@ class ReferenceLockTest {
                 "UPDATE coupons SET uses = uses * 2 % 1000 WHERE id = "
                     + (10 + (accountId + 1) % 3),
                 "DELETE FROM coupons WHERE uses % 4 = 0 AND id = " + (10 + (accountId + 2) % 3)));
-    assertThat(
-            Sql.queryLong(
-                holder,
-                "SELECT count(DISTINCT rows) FROM (SELECT string_agg(c::text, '' ORDER BY c.id) AS rows FROM accounts a, coupons c GROUP BY a.id) copies"))
-        .isOne();
+    assertThat(countDistinctCopies("coupons")).isOne();
     Sql.executeSql(holder, "DELETE FROM coupons WHERE id >= 10");
+  }
+
+  @Test
+  void triggerOfAnActionReadsOneStateOnAllCopies() throws Exception {
+    Sql.executeSql(
+        holder,
+        "CREATE TABLE factors (id int PRIMARY KEY, factor int) WITH (reference = true)",
+        "INSERT INTO factors VALUES (1, 0)");
+    createPricedTables("priced", 10 * ACCOUNT_COUNT, "(SELECT factor FROM factors)");
+    var lastId = new AtomicInteger();
+
+    runClients(
+        (connection, _) ->
+            Sql.executeSql(
+                connection,
+                "UPDATE factors SET factor = factor + 1",
+                "DELETE FROM priced_discounts WHERE id = " + lastId.incrementAndGet()));
+
+    assertThat(Sql.queryLong(holder, "SELECT count(price) FROM priced"))
+        .isEqualTo(10 * ACCOUNT_COUNT);
+    assertThat(countDistinctCopies("priced")).isOne();
+  }
+
+  @Test
+  void actionIsRefusedOnlyIfItsTriggerMakesTheCopiesDiffer() throws SQLException {
+    createPricedTables("counted", 3, "(SELECT count(*) FROM counted_discounts)");
+    Sql.executeSql(
+        holder,
+        "INSERT INTO counted_discounts SELECT generate_series(4, 40000)",
+        "DELETE FROM counted_discounts WHERE id = 1");
+    assertThat(Sql.queryLong(holder, "SELECT price FROM counted WHERE id = 1")).isEqualTo(39_999);
+
+    // The other copies receive these rows in two statements.
+    assertThatThrownBy(() -> Sql.executeSql(holder, "DELETE FROM counted_discounts"))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
+    assertThat(Sql.queryLong(holder, "SELECT count(discount) FROM counted")).isEqualTo(2);
+    assertThat(countDistinctCopies("counted")).isOne();
+
+    Sql.executeSql(holder, "UPDATE counted SET discount = NULL", "DELETE FROM counted_discounts");
+    assertThat(countDistinctCopies("counted")).isOne();
+  }
+
+  /** Deleting a row of {@code name}_discounts sets a price in {@code name} to {@code priceSql}. */
+  private void createPricedTables(String name, int rowCount, String priceSql) throws SQLException {
+    for (String template :
+        List.of(
+            "CREATE TABLE %1$s_discounts (id int PRIMARY KEY) WITH (reference = true)",
+            "CREATE TABLE %1$s (id int PRIMARY KEY, discount int REFERENCES %1$s_discounts ON DELETE SET NULL, price int) WITH (reference = true)",
+            "INSERT INTO %1$s_discounts SELECT generate_series(1, %2$d)",
+            "INSERT INTO %1$s SELECT id, id FROM %1$s_discounts",
+            "CREATE FUNCTION set_%1$s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price := %3$s; RETURN NEW; END'",
+            "CREATE TRIGGER set_price BEFORE UPDATE ON %1$s FOR EACH ROW EXECUTE FUNCTION set_%1$s()")) {
+      Sql.executeSql(holder, template.formatted(name, rowCount, priceSql));
+    }
+  }
+
+  private long countDistinctCopies(String table) throws SQLException {
+    return Sql.queryLong(
+        holder,
+        "SELECT count(DISTINCT rows) FROM (SELECT string_agg(c::text, '' ORDER BY c.id) AS rows FROM accounts a, %s c GROUP BY a.id) copies"
+            .formatted(table));
   }
 
   private interface ClientAction {

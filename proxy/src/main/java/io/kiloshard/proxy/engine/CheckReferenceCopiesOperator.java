@@ -1,0 +1,70 @@
+package io.kiloshard.proxy.engine;
+
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.transport.Futures;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a {@link CheckReferenceCopiesNode}. */
+record CheckReferenceCopiesOperator(
+    List<Table> lockedTables, List<Table> changedTables, Operator input) implements Operator {
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    return SubstatementContext.runAtomically(
+        context,
+        transaction -> {
+          ShardGateway gateway = transaction.getGateway();
+          return Futures.runSequentially(
+                  lockedTables,
+                  table -> ReferenceCopies.lockCopies(gateway, table, "SHARE ROW EXCLUSIVE"))
+              .thenCompose(_ -> input.execute(transaction, parameters))
+              .thenCompose(
+                  result ->
+                      Futures.runSequentially(changedTables, table -> compareCopies(gateway, table))
+                          .thenApply(_ -> result));
+        });
+  }
+
+  /** The order and the grouping of the rows can differ between copies, and a trigger can notice. */
+  private static CompletableFuture<Void> compareCopies(ShardGateway gateway, Table table) {
+    var call =
+        new ShardCall(
+            ShardStatement.ofTableWrite(table, ReferenceCopies.formatChecksumQuery(table)),
+            Parameters.EMPTY);
+    return ReferenceCopies.executeOnCopies(
+            gateway,
+            gateway.getCatalog().shardIds(),
+            call)
+        .thenAccept(
+            results -> {
+              if (results.stream()
+                      .map(result -> ByteBuffer.wrap(result.rows().decodeRows().getFirst()[0]))
+                      .distinct()
+                      .count()
+                  > 1) {
+                throw SqlException.unsupported(
+                    "the copies of reference table %s would differ after the triggers of a foreign key action"
+                        .formatted(table.name()),
+                    "Change the referencing rows with a statement of their own first.");
+              }
+            });
+  }
+
+  @Override
+  public Explanation explain(ExplainContext context, Parameters parameters) {
+    return Explanation.ofParent(
+        changedTables.stream()
+            .map(table -> table.name().toString())
+            .collect(joining(", ", "Check Reference Copies (", ")")),
+        input.explain(context, parameters));
+  }
+}
