@@ -91,6 +91,7 @@ public final class ImportCheck {
       check.problems.addAll(privileges.listMissingSchemaPrivileges(source, plan));
       check.problems.addAll(privileges.listMissingViewPrivileges(source, plan));
       check.checkEscapedStrings();
+      check.checkDefiners();
       check.checkHashPartitions();
       check.checkLocale();
       check.checkSchema();
@@ -180,6 +181,29 @@ public final class ImportCheck {
              WHERE s.name = 'standard_conforming_strings' AND s.reset_val = 'off' AND strpos(prosrc, chr(92)) > 0
                AND format('%s %s.%s(%s)', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
                           nspname, proname, oidvectortypes(proargtypes)) = ANY (?::text[])
+            """,
+            (Object) plan.listLabels()));
+  }
+
+  /** One role owns every object of the cluster, so such a function would gain privileges. */
+  private void checkDefiners() throws SQLException {
+    problems.addAll(
+        Queries.queryColumn(
+            source,
+            String.class,
+            """
+            WITH labels AS (SELECT unnest(?::text[]) AS label)
+            SELECT format('review %s, and make it SECURITY INVOKER or give it to the owner of %s; in the cluster it would run with all privileges, which %s lacks',
+                          p.oid::regprocedure, min(c.oid::regclass::text), proowner::regrole)
+              FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace,
+                   pg_class c JOIN pg_namespace cn ON cn.oid = relnamespace
+             WHERE prosecdef AND relkind IN ('r', 'p')
+               AND format('%s %s.%s(%s)', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
+                          n.nspname, proname, oidvectortypes(proargtypes)) IN (TABLE labels)
+               AND format('TABLE %s.%s', cn.nspname, relname) IN (TABLE labels)
+               AND NOT (SELECT bool_and(has_table_privilege(proowner, c.oid, privilege))
+                          FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) privilege)
+             GROUP BY p.oid, proowner ORDER BY 1
             """,
             (Object) plan.listLabels()));
   }

@@ -9,6 +9,7 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -94,6 +95,28 @@ class DdlImpactTest {
       assertThatThrownBy(() -> Sql.queryRows(connection, groupQuery, 0))
           .hasMessageContaining("GROUP BY");
       assertThat(Sql.queryRows(connection, castQuery, 1).getFirst()).hasSize(2);
+    }
+  }
+
+  @Test
+  void insertThatWaitsForDropColumnOmitsThatColumn() throws Exception {
+    try (Connection connection = cluster.openConnection();
+        Connection other = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(
+          other,
+          "CREATE TABLE events (id int PRIMARY KEY, obsolete timestamptz DEFAULT now()) WITH (shard_key = 'id')",
+          "BEGIN",
+          "ALTER TABLE events DROP obsolete");
+      Sql.executeSql(connection, "BEGIN");
+      var rows =
+          executor.submit(
+              () -> Sql.queryRows(connection, "INSERT INTO events (id) VALUES (1) RETURNING id"));
+      Polling.waitUntil("the INSERT waits", cluster::hasLockWaiter);
+
+      Sql.executeSql(other, "COMMIT");
+
+      assertThat(rows.get()).containsExactly(List.of("1"));
     }
   }
 

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import loses nothing of either database, whatever happens between its steps. */
 class ImportSafetyTest {
@@ -59,6 +60,7 @@ class ImportSafetyTest {
             .withProxies(1)
             .withUser("reporting", PASSWORD, AccessLevel.READ_ONLY)
             .withUser("shop", PASSWORD, AccessLevel.APPLICATION)
+            .withUser("demoted", PASSWORD, AccessLevel.APPLICATION)
             .withUser("stranger", PASSWORD, AccessLevel.APPLICATION)
             .start();
   }
@@ -442,6 +444,48 @@ class ImportSafetyTest {
     executeSql(source, "GRANT ALL ON loans TO PUBLIC");
 
     assertThat(tryImport("check").output()).contains("GRANT USAGE ON SCHEMA hidden TO PUBLIC");
+  }
+
+  @Test
+  void checkNamesADefinerThatWouldGainPrivileges() throws Exception {
+    executeSql(
+        source,
+        "CREATE ROLE limited; CREATE TABLE wages (amount int PRIMARY KEY)",
+        "CREATE FUNCTION get_wage() RETURNS int STABLE SECURITY DEFINER LANGUAGE sql AS 'SELECT amount FROM public.wages'");
+    assertThat(runImport("check")).doesNotContain("get_wage");
+    executeSql(source, "ALTER FUNCTION get_wage OWNER TO limited");
+
+    assertThat(tryImport("check").output()).contains("review public.get_wage()", "Needed changes: 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-imported-grant-outlasts-demotion.md",
+      withExceptions = AcceptedWriteException.class)
+  void importedUserCannotWriteAfterItsDemotion() throws Exception {
+    executeSql(
+        source,
+        "CREATE ROLE demoted; CREATE TABLE drafts (id int PRIMARY KEY); GRANT ALL ON drafts TO demoted");
+    runImport("start");
+    runImport("cutover");
+    String config = Files.readString(cluster.getConfigFile());
+    String changedConfig = config.replaceFirst("(?s)(demoted.*?access: \")application", "$1read_only");
+    assertThat(changedConfig).isNotEqualTo(config);
+    Files.writeString(cluster.getConfigFile(), changedConfig);
+    cluster.stopNode("agent-0");
+    cluster.startNode("agent-0");
+    cluster.waitUntilReady();
+
+    try (Connection demoted = openUserConnection("demoted")) {
+      executeSql(demoted, "INSERT INTO drafts VALUES (1)");
+      throw new AcceptedWriteException();
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).isEqualTo("42501");
+    }
+  }
+
+  private static final class AcceptedWriteException extends Exception {
+    private static final long serialVersionUID = 1;
   }
 
   @Test
