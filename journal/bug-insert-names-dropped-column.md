@@ -7,6 +7,6 @@
 **Cause.** The planner writes some defaults into the statement, and has a shard describe that text. The agent checks a statement against a schema change that it has waited for, but a description lists no tables, so it was never stale.
 In autocommit, a second description for the error's position revealed the new catalog.
 
-**Fix.** A description that fails with an error of class 42 is stale if the schema has changed since its admission. The proxy then plans again, or gives `40001` if the transaction has used that shard.
+**Fix.** A description that fails with an error of class 42 is stale if the schema has changed since its arrival. The proxy then plans again, or gives `40001` if the transaction has written on that shard.
 
 **Test.** `DdlImpactTest.insertThatWaitsForDropColumnOmitsThatColumn`.

@@ -37,6 +37,7 @@ import io.kiloshard.agent.transaction.TransactionTable;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
@@ -176,7 +177,8 @@ public final class ShardExecutor {
       case ShardRequest.ReadPage _, ShardRequest.ReadSharedPage _ ->
           throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe ->
-          executeStatement(origin, convertDescribe(describe), true, replySink);
+          executeStatement(
+              origin, convertDescribe(describe), true, replaceOutdatedError(describe, replySink));
       case Fetch fetch ->
           transactions.fetchRows(
               requests.addRequest(
@@ -398,6 +400,23 @@ public final class ShardExecutor {
                     new ShardReply.Topology(
                         shard.runtime().getAgent().getRoutingTable(),
                         shard.runtime().getCatalog())));
+  }
+
+  /** The planner may have written a column into the text that DDL has dropped during its wait. */
+  private Consumer<ShardReply> replaceOutdatedError(
+      Describe describe, Consumer<ShardReply> replySink) {
+    long schemaVersion = shard.runtime().getCatalog().schemaVersion();
+    return reply -> {
+      if (!(reply instanceof Failed(SqlException error)
+          && error.getSqlState().startsWith("42")
+          && shard.runtime().getCatalog().schemaVersion() != schemaVersion)) {
+        replySink.accept(reply);
+      } else if (describe.transaction() == null) {
+        replySink.accept(new NotExecuted(Reason.STALE_CATALOG));
+      } else {
+        replySink.accept(new Failed(new StaleCatalogException()));
+      }
+    };
   }
 
   private static Execute convertDescribe(Describe describe) {
