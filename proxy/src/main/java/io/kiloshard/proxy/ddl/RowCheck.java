@@ -2,10 +2,10 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.proxy.engine.ReferenceCopies;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.proxy.engine.ReferenceCopies;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.List;
 import java.util.Objects;

@@ -40,10 +40,7 @@ record CheckReferenceCopiesOperator(
         new ShardCall(
             ShardStatement.ofTableWrite(table, ReferenceCopies.formatChecksumQuery(table)),
             Parameters.EMPTY);
-    return ReferenceCopies.executeOnCopies(
-            gateway,
-            gateway.getCatalog().shardIds(),
-            call)
+    return ReferenceCopies.executeOnCopies(gateway, gateway.getCatalog().shardIds(), call)
         .thenAccept(
             results -> {
               if (results.stream()

@@ -12,6 +12,8 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.WriteReach;
+import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
 import io.kiloshard.sql.plan.LockReferenceRowsNode;
 import io.kiloshard.sql.plan.LockReferenceRowsNode.RowLock;
 import io.kiloshard.sql.plan.LockReferenceTablesNode;
@@ -25,15 +27,16 @@ import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.HashSet;
-import java.util.stream.Stream;
-import io.kiloshard.sql.analysis.WriteReach;
-import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Plans the locks on reference tables, for FOR UPDATE, FOR NO KEY UPDATE and triggers. See journal/reference-locks.md. */
+/**
+ * Plans the locks on reference tables, for FOR UPDATE, FOR NO KEY UPDATE and triggers. See
+ * journal/reference-locks.md.
+ */
 final class ReferenceLockPlanner {
   private record LockedSource(Source source, LockingClause clause) {
     Table getTable() {

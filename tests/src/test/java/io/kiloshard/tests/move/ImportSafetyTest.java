@@ -455,7 +455,8 @@ class ImportSafetyTest {
     assertThat(runImport("check")).doesNotContain("get_wage");
     executeSql(source, "ALTER FUNCTION get_wage OWNER TO limited");
 
-    assertThat(tryImport("check").output()).contains("review public.get_wage()", "Needed changes: 1");
+    assertThat(tryImport("check").output())
+        .contains("review public.get_wage()", "Needed changes: 1");
   }
 
   @Test
@@ -469,7 +470,8 @@ class ImportSafetyTest {
     runImport("start");
     runImport("cutover");
     String config = Files.readString(cluster.getConfigFile());
-    String changedConfig = config.replaceFirst("(?s)(demoted.*?access: \")application", "$1read_only");
+    String changedConfig =
+        config.replaceFirst("(?s)(demoted.*?access: \")application", "$1read_only");
     assertThat(changedConfig).isNotEqualTo(config);
     Files.writeString(cluster.getConfigFile(), changedConfig);
     cluster.stopNode("agent-0");
