@@ -5,6 +5,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.proxy.engine.ReferenceCopies;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.List;
 import java.util.Objects;
@@ -31,12 +32,7 @@ record RowCheck(
   }
 
   static RowCheck requireEqualCopies(Table table, SqlException error) {
-    return new RowCheck(
-        "SELECT coalesce(sum(hashtextextended((t.*)::text, 0)), 0) FROM "
-            + table.name().toSql()
-            + " t",
-        null,
-        error);
+    return new RowCheck(ReferenceCopies.formatChecksumQuery(table), null, error);
   }
 
   /** Requires that the routing ID of each row carries the row's bucket. */
