@@ -523,9 +523,10 @@ public final class EscrowPart {
                   return decideIncrement();
                 }
                 SqlException error = SqlException.from(failure);
-                if (statement.abortError != null
-                    || error.hasTimeoutSqlState()
-                    || error.hasSqlState(SqlState.DEADLOCK_DETECTED)) {
+                if (statement.abortError != null) {
+                  throw statement.abortError;
+                }
+                if (error.hasTimeoutSqlState() || error.hasSqlState(SqlState.DEADLOCK_DETECTED)) {
                   throw error;
                 }
                 return completedFuture(Step.RUN_ORDINARY);

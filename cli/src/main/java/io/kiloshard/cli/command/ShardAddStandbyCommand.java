@@ -30,12 +30,12 @@ final class ShardAddStandbyCommand implements Callable<Integer> {
     try (AdminJob job = AdminJob.connect(options)) {
       NodeConfig standby;
       try (var _ = options.lockTopology()) {
-        standby = findOrCreateNode(job.getInitialStatus().getShard(shardName));
+        standby = findOrCreateNode(job.getController().getStatus().getShard(shardName));
+        job.getController()
+            .sendRequest(
+                AddStandby.METHOD,
+                new AddStandby(shardName, options.readConfig().createShardNode(standby)));
       }
-      job.getController()
-          .sendRequest(
-              AddStandby.METHOD,
-              new AddStandby(shardName, options.readConfig().createShardNode(standby)));
       options.getProgressOutput().println("Copying " + shardName + " to " + standby.name());
       var _ =
           job.waitForStatus(

@@ -25,7 +25,9 @@ final class ShardRemoveStandbyCommand implements Callable<Integer> {
     LocalCluster cluster = options.openCluster();
     NodeConfig node = cluster.getConfig().getNode(nodeName);
     boolean isLocal = options.configFile == null;
-    try (AdminJob job = AdminJob.connect(options)) {
+    // Between the request and the deletion, add-standby would adopt the node.
+    try (AdminJob job = AdminJob.connect(options);
+        var _ = options.lockTopology()) {
       ClusterStatus.Shard shard = job.getInitialStatus().getShard(node.getShardName());
       if (isLocal && node.standbyOf() == null) {
         throw new IllegalArgumentException(
@@ -34,9 +36,9 @@ final class ShardRemoveStandbyCommand implements Callable<Integer> {
       }
       job.getController()
           .sendRequest(StandbyRemoval.METHOD, new StandbyRemoval(shard.id(), nodeName));
-    }
-    if (isLocal) {
-      cluster.deleteNodes(List.of(node));
+      if (isLocal) {
+        cluster.deleteNodes(List.of(node));
+      }
     }
     options.getProgressOutput().printf("Removed node %s from %s%n", nodeName, node.getShardName());
     return ExitCode.OK;

@@ -37,8 +37,32 @@ final class Sequences {
             "new global IDs could collide with column %s of %s, which has values above %d; give its sequence an option such as MAXVALUE, so that it keeps using the sequence"
                 .formatted(column.name(), column.table(), nextId));
       }
+      problems.addAll(listNarrowReferences(rowReader, column, plan));
     }
     return problems;
+  }
+
+  /** Names the columns that refer to {@code column}, at any depth, and cannot hold a global ID. */
+  private static List<String> listNarrowReferences(
+      Connection source, IdColumn column, ImportPlan plan) throws SQLException {
+    return Queries.queryColumn(
+        source,
+        String.class,
+        """
+        WITH RECURSIVE columns (relation, number) AS (
+          SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = ?::regclass AND attname = ?
+          UNION
+          SELECT conrelid, conkey[array_position(confkey, number)] FROM columns
+            JOIN pg_constraint ON confrelid = relation AND number = ANY (confkey) AND conparentid = 0
+        )
+        SELECT format('change column %I of %s to bigint, since it refers to a column that gets global IDs', attname, c.oid::regclass)
+          FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number) JOIN pg_type t ON t.oid = atttypid
+               JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE typlen IN (2, 4) AND format('TABLE %s.%s', nspname, relname) = ANY (?::text[]) ORDER BY 1
+        """,
+        column.table().toSql(),
+        column.name(),
+        plan.listLabels());
   }
 
   private static List<IdColumn> listGlobalIdColumns(Connection target, ImportPlan plan)

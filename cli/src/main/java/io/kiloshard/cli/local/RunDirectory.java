@@ -56,6 +56,9 @@ public final class RunDirectory {
   Closeable lockTopology() throws IOException {
     createDirectories();
     TOPOLOGY_LOCK.lock();
+    if (TOPOLOGY_LOCK.getHoldCount() > 1) {
+      return TOPOLOGY_LOCK::unlock;
+    }
     FileChannel lockFile = null;
     try {
       lockFile = FileChannel.open(stateDirectory.resolve("topology.lock"), CREATE, WRITE);

@@ -89,6 +89,21 @@ class EscrowTest {
     executor.close();
   }
 
+  @Test
+  void cancelledUpdateOfAnAbsentRowReportsTheCancellation() throws SQLException {
+    String update = "UPDATE escrow_stock SET n = n - 1 WHERE id = ?";
+    executeUpdate(first, update, 99);
+    for (int id = 100; id < 700; id++) {
+      first.rollback();
+      try {
+        executeSql(first, "SET LOCAL statement_timeout = " + (1 + id % 3));
+        assertThat(executeUpdate(first, update, id)).isZero();
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).isEqualTo("57014");
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

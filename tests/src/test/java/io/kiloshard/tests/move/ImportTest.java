@@ -148,6 +148,21 @@ class ImportTest {
   }
 
   @Test
+  void checkNamesAForeignKeyThatCannotHoldAGlobalId() throws Exception {
+    Sql.executeSql(
+        source,
+        "CREATE TABLE baskets (id bigserial PRIMARY KEY)",
+        "CREATE TABLE basket_notes (basket int PRIMARY KEY REFERENCES baskets)");
+    String placement = "tables:\n  baskets: {shard_key: id}\n  basket_notes: {shard_key: basket}\n";
+
+    assertThat(runImport("check", placement).output())
+        .contains("change column basket of public.basket_notes to bigint");
+
+    Sql.executeSql(source, "ALTER TABLE basket_notes ALTER basket TYPE bigint");
+    assertThat(runImport("check", placement).exitCode()).isZero();
+  }
+
+  @Test
   void listsEveryNeededChangeAtOnce() throws Exception {
     Sql.executeSql(
         source,

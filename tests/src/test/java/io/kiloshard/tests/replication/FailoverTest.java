@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Replaces the primary of shard-0 in every way, under checked load. */
@@ -96,6 +98,25 @@ class FailoverTest extends FailoverFixture {
         .filter(line -> line.startsWith("kiloshard_proxy_page_fallbacks_total"))
         .findAny()
         .orElseThrow();
+  }
+
+  @Test
+  void removeStandbyLeavesNoNodeThatAnotherCommandCouldAdopt() throws Exception {
+    startCluster(1);
+    var removal = new FutureTask<>(() -> cluster.runCommand("shard", "remove-standby", SECOND));
+
+    try (var _ = LocalCluster.open(cluster.getConfigFile()).lockTopology()) {
+      Thread thread = Thread.ofPlatform().start(removal);
+      waitUntil(
+          "the command waits for the lock",
+          () ->
+              Stream.of(thread.getStackTrace())
+                  .anyMatch(frame -> frame.getMethodName().equals("lockTopology")));
+      assertThat(cluster.getStatus().at("/shards/0/nodes").toString()).contains(SECOND);
+    }
+
+    removal.get();
+    assertThat(getDirectory(SECOND)).doesNotExist();
   }
 
   @Test
