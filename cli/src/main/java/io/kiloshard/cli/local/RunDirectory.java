@@ -32,7 +32,7 @@ public final class RunDirectory {
   /** A JVM can hold a file lock only once, so its threads take this monitor first. */
   private static final Object LAUNCH_MONITOR = new Object();
 
-  private static final Lock TOPOLOGY_LOCK = new ReentrantLock();
+  private static final ReentrantLock TOPOLOGY_LOCK = new ReentrantLock();
 
   private static final long MAX_LOG_BYTES = 64 << 20;
   private static final int LOG_TAIL_BYTES = 4096;
