@@ -13,6 +13,9 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,12 +122,11 @@ class SessionLockTest extends AgentFixture {
     transactions.reversed().forEach(transaction -> proxy.runStep(transaction, Step.ROLLBACK));
   }
 
-  /** Each exchange on the shared backend is a transaction of its own. */
   @Test
   void checksThatWaitTogetherShareAnExchange() throws Exception {
     List<Participation> holders = IntStream.range(100, 300).mapToObj(this::acquireLock).toList();
     String pid = proxy.runRead("SELECT min(pid) FROM pg_locks WHERE locktype = 'advisory'");
-    long earlierCount = countTransactions(holders.getFirst());
+    long earlierCount = countContextSwitches(pid);
 
     runProgram("kill", "-STOP", pid);
     List<CompletableFuture<ShardReply>> checks;
@@ -136,17 +138,16 @@ class SessionLockTest extends AgentFixture {
     }
 
     assertThat(checks.stream().map(TestProxy::awaitText)).containsOnly("read committed");
-    assertThat(countTransactions(holders.getFirst()) - earlierCount).isLessThan(holders.size());
+    assertThat(countContextSwitches(pid) - earlierCount).isLessThan(holders.size() / 10);
     holders.forEach(holder -> proxy.runStep(holder, Step.ROLLBACK));
   }
 
-  /** A backend reports its statistics after a transaction, at most once a second. */
-  private long countTransactions(Participation holder) throws InterruptedException {
-    Thread.sleep(1100);
-    checkLock(holder);
-    return Long.parseLong(
-        proxy.runRead(
-            "SELECT xact_commit FROM pg_stat_database WHERE datname = current_database()"));
+  /** A backend waits for its client after each exchange. */
+  private static long countContextSwitches(String pid) throws IOException {
+    return Files.readAllLines(Path.of("/proc", pid, "status")).stream()
+        .filter(line -> line.startsWith("voluntary_ctxt_switches"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
   }
 
   private Participation acquireLock(int key) {
