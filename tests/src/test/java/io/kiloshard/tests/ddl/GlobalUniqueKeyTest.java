@@ -61,6 +61,27 @@ class GlobalUniqueKeyTest {
     }
   }
 
+  /** The UPDATE leaves a claim without a row for the code 7, and the one for 8 has a row. */
+  @ParameterizedTest
+  @CsvSource({"append_only, '', 23505", "append_only_skipping, ON CONFLICT DO NOTHING, success"})
+  void insertNeedsNoUpdatePrivilege(String table, String clause, String expectedOutcome)
+      throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          formatCreateTable(table),
+          "INSERT INTO %s VALUES (1, 7)".formatted(table),
+          "UPDATE %s SET code = 8".formatted(table),
+          "REVOKE UPDATE ON %s FROM CURRENT_USER, kiloshard_application".formatted(table));
+      Sql.assertSqlState("42501", connection, "SELECT FROM " + table + " FOR KEY SHARE");
+      String insert = "INSERT INTO " + table + " VALUES (2, %d) " + clause;
+
+      assertThat(Sql.tryExecuteSql(connection, insert.formatted(8))).isEqualTo(expectedOutcome);
+      assertThat(Sql.executeUpdate(connection, insert.formatted(7))).isOne();
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM " + table)).isEqualTo(2);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"truncated, TRUNCATE truncated", "reindexed, REINDEX INDEX reindexed_code"})
   void insertThatWaitsForRefillOfClaimsKeepsItsKey(String table, String refill) throws Exception {

@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Takes the claims of distinct keys for one transaction, unless an existing row has the key. */
@@ -47,6 +49,9 @@ final class ClaimAcquisition {
   private final List<Revocations.Revocation> revocations = new ArrayList<>();
   private final Map<UUID, Claim> takeovers = new HashMap<>();
   private final Map<UUID, String> holders = new HashMap<>();
+
+  /** A row lock needs the UPDATE privilege. */
+  private boolean mayLockRows = true;
 
   ClaimAcquisition(ClaimStore store, ShardGateway gateway, Purpose purpose) {
     this.store = store;
@@ -99,6 +104,7 @@ final class ClaimAcquisition {
     String holder = Claim.decodeText(row[1]);
     boolean isNew = row[2][0] == 't';
     long token = row[3] == null ? 0 : -Long.parseLong(new String(row[3], UTF_8));
+    mayLockRows = row[4][0] == 't';
     boolean isOwn = Objects.equals(holder, claim.shardKey());
     if (!isOwn && claim.shardKey() != null) {
       takeovers.put(claim.digest(), claim);
@@ -119,8 +125,7 @@ final class ClaimAcquisition {
   }
 
   private CompletableFuture<Void> findHolders() {
-    return store
-        .lockRows(gateway, List.copyOf(unverified.values()), purpose == Purpose.SINGLE_UPSERT)
+    return findRows(List.copyOf(unverified.values()))
         .thenAccept(
             digests -> {
               for (UUID digest : digests) {
@@ -129,6 +134,24 @@ final class ClaimAcquisition {
                 takeovers.remove(digest);
               }
             });
+  }
+
+  /**
+   * A row that no read finds cannot be locked either. One that it finds needs no lock if it only
+   * fails the statement, and is still current.
+   */
+  private CompletableFuture<Set<UUID>> findRows(List<Claim> claims) {
+    Supplier<CompletableFuture<Set<UUID>>> lock =
+        () -> store.lockRows(gateway, claims, purpose == Purpose.SINGLE_UPSERT);
+    return mayLockRows
+        ? lock.get()
+        : store
+            .findHeldClaims(gateway, claims)
+            .thenCompose(
+                held ->
+                    held.isEmpty() || areWritten && !gateway.hasSingleSnapshot()
+                        ? CompletableFuture.completedFuture(held.keySet())
+                        : lock.get());
   }
 
   /** A revocation waits for an INSERT that has passed its check, so the row can have appeared. */

@@ -190,15 +190,19 @@ public final class ClaimStore {
             3);
   }
 
-  private static ShardStatement createClaimLock(Table claims, String whereClause) {
+  private ShardStatement createClaimLock(Table claims, String whereClause) {
     return createStatement(
         Access.WRITE,
         claims,
         """
         INSERT INTO %s AS c SELECT digest, shard_key FROM %s%s ORDER BY digest
         ON CONFLICT (digest) DO UPDATE SET token = CASE WHEN c.token > 0 THEN -c.token END
-        RETURNING digest, shard_key, xmax = 0, token"""
-            .formatted(claims.name().toSql(), INPUT, whereClause));
+        RETURNING digest, shard_key, xmax = 0, token, pg_catalog.has_any_column_privilege(%s::pg_catalog.regclass, 'UPDATE')"""
+            .formatted(
+                claims.name().toSql(),
+                INPUT,
+                whereClause,
+                SqlText.quoteLiteral(table.name().toSql())));
   }
 
   public static String formatCreateTable(TableName name) {
@@ -326,9 +330,9 @@ public final class ClaimStore {
   }
 
   /**
-   * Locks or creates the claims. Each row has the digest, the shard key, whether the claim is new
-   * and, if its row may still be on its way, the negated token. With {@code locksInOrder}, it locks
-   * on one shard after another.
+   * Locks or creates the claims. Each row has the digest, the shard key, whether the claim is new,
+   * the negated token if its row may still be on its way, and whether the user may lock that row.
+   * With {@code locksInOrder}, it locks on one shard after another.
    */
   CompletableFuture<List<byte[][]>> lockClaims(
       ShardGateway gateway, List<Claim> claims, boolean locksInOrder) {
