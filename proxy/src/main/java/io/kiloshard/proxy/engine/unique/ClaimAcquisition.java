@@ -25,6 +25,8 @@ final class ClaimAcquisition {
   enum Purpose {
     /** The transaction has already written the rows with these keys. */
     WRITTEN_ROWS,
+    /** A key that ON CONFLICT does not cover, so that an existing row only fails the statement. */
+    UNIQUE_CHECK,
     INSERT,
     /** Several rows that ON CONFLICT handles. It locks claims on one shard after another. */
     ORDERED_INSERT,
@@ -149,7 +151,9 @@ final class ClaimAcquisition {
             .findHeldClaims(gateway, claims)
             .thenCompose(
                 held ->
-                    held.isEmpty() || areWritten && !gateway.hasSingleSnapshot()
+                    held.isEmpty()
+                            || (areWritten || purpose == Purpose.UNIQUE_CHECK)
+                                && !gateway.hasSingleSnapshot()
                         ? CompletableFuture.completedFuture(held.keySet())
                         : lock.get());
   }

@@ -319,7 +319,7 @@ record UniqueInsert(
           .reserveKeys(
               context.getGateway(),
               List.copyOf(distinct.values()),
-              isArbiter ? choosePurpose(distinct.size()) : ClaimAcquisition.Purpose.INSERT)
+              isArbiter ? choosePurpose(distinct.size()) : ClaimAcquisition.Purpose.UNIQUE_CHECK)
           .thenAccept(
               holders -> {
                 distinct.forEach(
