@@ -94,6 +94,7 @@ public final class ImportCheck {
       check.checkDefiners();
       check.checkHashPartitions();
       check.checkLocale();
+      check.checkSessionDefaults();
       check.checkSchema();
       return new Report(check.problems, check.notes);
     }
@@ -233,6 +234,20 @@ public final class ImportCheck {
           "text sorts by %s on the source and by %s here; 'kiloshard locale set' changes that"
               .formatted(sourceLocale, targetLocale));
     }
+  }
+
+  /** A custom parameter's value can be a secret, so only names are printed. */
+  private void checkSessionDefaults() throws SQLException {
+    notes.addAll(
+        Queries.queryColumn(
+            source,
+            String.class,
+            """
+            SELECT format('the source sets %s for %s, which is not imported; set it in section postgresql or in the connections',
+                          split_part(setting, '=', 1), CASE setrole WHEN 0 THEN 'all roles' ELSE 'role ' || setrole::regrole END)
+              FROM pg_db_role_setting, unnest(setconfig) setting
+             WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) ORDER BY 1
+            """));
   }
 
   /** The cluster itself judges each statement, in a transaction that is rolled back. */

@@ -156,10 +156,20 @@ class ImportTest {
     String placement = "tables:\n  baskets: {shard_key: id}\n  basket_notes: {shard_key: basket}\n";
 
     assertThat(runImport("check", placement).output())
-        .contains("change column basket of public.basket_notes to bigint");
+        .contains("change column basket of basket_notes to bigint");
 
     Sql.executeSql(source, "ALTER TABLE basket_notes ALTER basket TYPE bigint");
     assertThat(runImport("check", placement).exitCode()).isZero();
+  }
+
+  @Test
+  void checkNamesTheSettingsOfTheSourceDatabase() throws Exception {
+    Sql.executeSql(
+        source,
+        "CREATE TABLE visits (id int PRIMARY KEY)",
+        "ALTER DATABASE %s SET timezone = 'Asia/Tokyo'".formatted(source.getCatalog()));
+
+    assertThat(runImport("check", "tables: {}").output()).contains("sets TimeZone for all roles");
   }
 
   @Test
