@@ -3,6 +3,7 @@ package io.kiloshard.agent.move;
 import io.kiloshard.agent.move.PublishedRelation.Rows;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -15,6 +16,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -49,13 +51,24 @@ final class ChangeDecoder {
   private final Map<TableName, MovingTable> movingTables = new LinkedHashMap<>();
   private final BucketSet buckets;
   private final Map<Integer, PublishedRelation> relations = new HashMap<>();
-  private final Set<TableName> cascadingReferenceTables = new HashSet<>();
+
+  /** For each reference table with an action, the columns whose update can run one. */
+  private final Map<TableName, Set<String>> actionKeysByReferenceTable = new HashMap<>();
+
   private final Map<TableName, ChangedRows> changedRows = new HashMap<>();
   private @Nullable Catalog catalog;
 
   private PartitionRoots partitionRoots = PartitionRoots.NONE;
   private long referenceActionCount;
+
+  /** The count of actions whose effects the checksums cover. Before those, they cover all. */
+  private long verifiedActionCount = Long.MAX_VALUE;
+
+  /** Whether a row that was copied again since then can have changed the actions that reach it. */
   private boolean hasRecopiedCascadingRow;
+
+  /** Whether {@link #changedRows} has a row through which an action can reach other rows. */
+  private boolean hasChangedParent;
 
   ChangeDecoder(long baseVersion, BucketSet buckets, TableDescriber describer) {
     this.baseVersion = baseVersion;
@@ -72,7 +85,31 @@ final class ChangeDecoder {
     catalog = next;
     next.tables().stream()
         .filter(table -> table.kind() == Table.Kind.REFERENCE && table.hasCascades())
-        .forEach(table -> cascadingReferenceTables.add(table.name()));
+        .forEach(
+            table ->
+                actionKeysByReferenceTable
+                    .computeIfAbsent(table.name(), _ -> new HashSet<>())
+                    .addAll(listActionKeys(next, table)));
+  }
+
+  private static List<String> listActionKeys(Catalog catalog, Table target) {
+    return catalog.tables().stream().anyMatch(table -> table.foreignKeys() == null)
+        ? target.columns().stream().map(Column::name).toList()
+        : catalog.tables().stream()
+            .flatMap(table -> Objects.requireNonNull(table.foreignKeys()).stream())
+            .filter(key -> key.target().equals(target.name()))
+            .filter(key -> key.cascadesUpdates() || key.assignsColumns())
+            .flatMap(key -> key.targetColumns().stream())
+            .toList();
+  }
+
+  /**
+   * Must be called when checksums are about to verify the target. They can miss an action that
+   * followed a deferred change.
+   */
+  void beginVerification(boolean hasDeferredChanges) {
+    verifiedActionCount = hasDeferredChanges ? 0 : referenceActionCount;
+    hasRecopiedCascadingRow = false;
   }
 
   /** Returns the catalog at the stream's position. */
@@ -109,7 +146,12 @@ final class ChangeDecoder {
       if (published.name().equals(Catalog.STORAGE_TABLE)) {
         applyCatalogChange(published.readRows(message).newRow().get("document"));
       }
-      if (type != 'I' && cascadingReferenceTables.contains(published.name())) {
+      Set<String> actionKeys = actionKeysByReferenceTable.get(published.name());
+      if (actionKeys != null
+          && (type == 'D'
+              || type == 'U'
+                  && mayChangeAny(
+                      published, published.readRows(message.duplicate()), actionKeys))) {
         referenceActionCount++;
       }
       MovingTable moving = movingTables.get(partitionRoots.getMovingName(published.name()));
@@ -153,15 +195,19 @@ final class ChangeDecoder {
           + ") SELECT 1";
     }
     // An insert could conflict with an outdated row that is about to be copied again.
+    // A child must not arrive while the target still has the outdated version of its parent.
     if (!moving.isDecodedExactly()
+        || hasChangedParent && moving.followsReferenceTable()
         || relation.published.hasFullIdentity()
             && (change.type != 'I' || changedRows.containsKey(moving.table().name()))) {
       changedRows
           .computeIfAbsent(
               moving.table().name(), _ -> moving.createChangedRows(relation.published.identity()))
           .addRows(change.rows);
-      hasRecopiedCascadingRow |=
-          change.type == 'U' && moving.followsReferenceTable() && moving.table().hasCascades();
+      if (moving.followsReferenceTable() && moving.table().hasCascades()) {
+        hasChangedParent = true;
+        hasRecopiedCascadingRow |= change.type == 'U' && mayChangeActions(change);
+      }
       return null;
     }
     String table = relation.getTable().name().toSql();
@@ -185,10 +231,38 @@ final class ChangeDecoder {
     };
   }
 
+  /**
+   * Tests whether an action can treat the old and the new version of an updated row differently.
+   */
+  private static boolean mayChangeActions(Change update) {
+    MovingTable moving = update.relation.moving;
+    List<ForeignKey> keys = moving.table().foreignKeys();
+    return keys == null
+        || moving.hasActionTriggers()
+        || mayChangeAny(
+            update.relation.published,
+            update.rows,
+            keys.stream()
+                .filter(ForeignKey::hasAction)
+                .flatMap(key -> key.columns().stream())
+                .toList());
+  }
+
+  /** The stream has the old values of only the replica identity. */
+  private static boolean mayChangeAny(
+      PublishedRelation published, Rows rows, Collection<String> columnNames) {
+    return columnNames.stream()
+        .anyMatch(
+            name ->
+                !published.identity().contains(name)
+                    || rows.newRow().containsKey(name)
+                        && !Objects.equals(rows.oldRow().get(name), rows.newRow().get(name)));
+  }
+
   /** Returns the rows that the changes since the last call have left to be copied again. */
   Map<MovingTable, ChangedRows> takeChangedRows() {
     // An action on the target's outdated row may have reached rows that it missed on the source.
-    if (hasRecopiedCascadingRow && referenceActionCount > 0) {
+    if (hasRecopiedCascadingRow && referenceActionCount > verifiedActionCount) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "a foreign key action of a reference table overlapped the update of a moving row");
@@ -197,6 +271,7 @@ final class ChangeDecoder {
     changedRows.forEach(
         (name, rows) -> taken.put(Objects.requireNonNull(movingTables.get(name)), rows));
     changedRows.clear();
+    hasChangedParent = false;
     return taken;
   }
 

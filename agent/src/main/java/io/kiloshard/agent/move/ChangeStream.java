@@ -147,9 +147,7 @@ final class ChangeStream {
       deferredBytes = 0;
     } while (!applyUntilMarker(snapshot));
     flushBatch();
-    for (var entry : decoder.takeChangedRows().entrySet()) {
-      recopier.replaceRows(source, entry.getKey(), entry.getValue().formatCondition(), writer);
-    }
+    recopier.replaceRows(source, decoder.takeChangedRows(), writer);
     T result = reader.readSnapshot();
     source.commit();
     return result;

@@ -43,7 +43,12 @@ record CopyVerifier(
     try (Connection target = writer.openConnection()) {
       differences =
           changes.catchUp(
-              () -> checksumFactory.apply(listComparableTables()).findDifferences(source, target));
+              () -> {
+                decoder.beginVerification(changes.hasDeferredChanges());
+                return checksumFactory
+                    .apply(listComparableTables())
+                    .findDifferences(source, target);
+              });
     }
     if (differences.isEmpty()) {
       return;

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
  * @param inexactColumns those whose values logical decoding does not deliver exactly
  * @param compositeColumns those that cannot be compared with an untyped literal
  * @param actionColumns those that a foreign key action, or a trigger that it fires, can assign
+ * @param hasActionTriggers whether an action of a reference table can fire such a trigger, which
+ *     then assigns other values to an outdated copy than to its row
  * @param followsReferenceTable whether a write to a reference table can change rows of this one. It
  *     then changes them on the target too, independently of the stream
  * @param hasCascadedDeletes whether such a write can only delete rows. After an updating action, a
@@ -42,6 +44,7 @@ record MovingTable(
     Set<String> inexactColumns,
     Set<String> compositeColumns,
     Set<String> actionColumns,
+    boolean hasActionTriggers,
     boolean followsReferenceTable,
     boolean hasCascadedDeletes,
     Set<String> copiedGeneratedColumns,
@@ -111,9 +114,11 @@ record MovingTable(
       while (row.next()) {
         Table table = tables.get(described.size());
         var actionColumns = new HashSet<>(readNames(row, 3));
-        if (!actionColumns.isEmpty() && row.getBoolean(4)) {
-          actionColumns.addAll(listTriggerColumns(catalog, table));
-        }
+        List<String> triggerColumns =
+            !actionColumns.isEmpty() && row.getBoolean(4)
+                ? listTriggerColumns(catalog, table)
+                : List.of();
+        actionColumns.addAll(triggerColumns);
         described.add(
             new MovingTable(
                 table,
@@ -121,6 +126,7 @@ record MovingTable(
                 readNames(row, 1),
                 readNames(row, 2),
                 actionColumns,
+                !triggerColumns.isEmpty(),
                 row.getBoolean(4),
                 row.getBoolean(5),
                 readNames(row, 6),
@@ -147,9 +153,12 @@ record MovingTable(
     return catalog.getRowHistory().getResetVersion(table.name()) > resetVersion;
   }
 
-  /** Tests whether the stream has the exact value of each column that the target must be sent. */
+  /**
+   * Tests whether the stream has the exact value of each column that the target must be sent. It
+   * omits an unchanged TOAST value, which a trigger can have changed on the target.
+   */
   boolean isDecodedExactly() {
-    return inexactColumns.isEmpty() && copiedGeneratedColumns.isEmpty();
+    return inexactColumns.isEmpty() && copiedGeneratedColumns.isEmpty() && !hasActionTriggers;
   }
 
   List<String> listCopiedColumnNames() {

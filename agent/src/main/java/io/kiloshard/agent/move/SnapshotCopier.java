@@ -106,12 +106,23 @@ final class SnapshotCopier {
     return rowCounts;
   }
 
-  /** Replaces the target's rows that match {@code condition} by those of the source. */
-  void replaceRows(Connection source, MovingTable moving, String condition, ImportWriter writer)
+  /**
+   * Replaces the target's changed rows by those of the source. All deletions come first, so that no
+   * foreign key action reaches a new row through the outdated version of its parent.
+   */
+  void replaceRows(
+      Connection source, Map<MovingTable, ChangedRows> changedRows, ImportWriter writer)
       throws SQLException, InterruptedException, ExecutionException {
-    writer.deleteRows(
-        moving, BucketRows.formatSelection(moving.table(), buckets) + " AND " + condition);
-    copyTables(source, List.of(moving), condition, writer);
+    var conditions = new HashMap<MovingTable, String>();
+    changedRows.forEach((moving, rows) -> conditions.put(moving, rows.formatCondition()));
+    for (var entry : conditions.entrySet()) {
+      writer.deleteRows(
+          entry.getKey(),
+          BucketRows.formatSelection(entry.getKey().table(), buckets) + " AND " + entry.getValue());
+    }
+    for (var entry : conditions.entrySet()) {
+      copyTables(source, List.of(entry.getKey()), entry.getValue(), writer);
+    }
   }
 
   private void copyTable(

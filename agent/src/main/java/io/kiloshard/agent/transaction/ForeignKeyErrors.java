@@ -11,6 +11,7 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class ForeignKeyErrors {
   /** The violations of NO ACTION and, since PostgreSQL 18, of RESTRICT. */
   private static final Set<String> VIOLATION_SQL_STATES = Set.of("23503", "23001");
+
+  /** PostgreSQL writes the condition of an action in this form. */
+  private static final Pattern ACTION_CONTEXT =
+      Pattern.compile("\"(UPDATE|DELETE FROM) .* WHERE \\$1\\S* OPERATOR\\(");
 
   private ForeignKeyErrors() {}
 
@@ -41,29 +46,48 @@ final class ForeignKeyErrors {
             .anyMatch(key -> key.name().equals(error.getFields().get('n')))) {
       return createRetryableFailure(error, "unique", "conflicting");
     }
-    if (VIOLATION_SQL_STATES.contains(error.getSqlState())
+    boolean isForeignKeyViolation =
+        VIOLATION_SQL_STATES.contains(error.getSqlState())
+            && !error.getMessage().startsWith("insert or update");
+    if ((isForeignKeyViolation || hasFailedInAction(error))
         && transaction != null
         // A write to a reference table counts as a write of every bucket.
         && transaction.getWrittenBuckets().containsAll(BucketSet.ALL)
         && transaction.maySeeForeignRows()
-        && !error.getMessage().startsWith("insert or update")
         && findTable(error, shard)
             .filter(table -> table.kind() == Table.Kind.REFERENCE)
             .isEmpty()) {
-      return createRetryableFailure(error, "foreign key", "referencing");
+      return isForeignKeyViolation
+          ? createRetryableFailure(error, "foreign key", "referencing")
+          : createRetryableFailure(
+              error.withField(
+                  'M',
+                  "could not run a foreign key action during a bucket move: " + error.getMessage()),
+              "referencing");
     }
     return reply;
   }
 
+  /** Tests for the error of a constraint or a trigger in the statement of a foreign key action. */
+  private static boolean hasFailedInAction(SqlException error) {
+    return SqlState.mayBeViolation(error.getSqlState())
+        && ACTION_CONTEXT.matcher(error.getFields().getOrDefault('W', "")).find();
+  }
+
   private static Failed createRetryableFailure(
       SqlException error, String constraintKind, String rowRole) {
+    return createRetryableFailure(
+        error.withField(
+            'M',
+            "could not check %s constraint \"%s\" during a bucket move"
+                .formatted(constraintKind, error.getFields().get('n'))),
+        rowRole);
+  }
+
+  private static Failed createRetryableFailure(SqlException error, String rowRole) {
     return new Failed(
         error
             .withField('C', SqlState.SERIALIZATION_FAILURE)
-            .withField(
-                'M',
-                "could not check %s constraint \"%s\" during a bucket move"
-                    .formatted(constraintKind, error.getFields().get('n')))
             .withHint("The " + rowRole + " row may be an outdated copy. Retry the transaction."));
   }
 

@@ -90,6 +90,7 @@ public final class ImportCheck {
       }
       check.problems.addAll(privileges.listMissingSchemaPrivileges(source, plan));
       check.problems.addAll(privileges.listMissingViewPrivileges(source, plan));
+      check.problems.addAll(privileges.listRestrictedDefiners(source, plan));
       check.checkEscapedStrings();
       check.checkHashPartitions();
       check.checkLocale();

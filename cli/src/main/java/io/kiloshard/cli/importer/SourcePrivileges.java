@@ -30,7 +30,8 @@ record SourcePrivileges(List<UserConfig> users) {
                  CASE relkind WHEN 'S' THEN 'SEQUENCE' WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END
             FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'S')
           UNION ALL
-          SELECT oid, 'ROUTINE', pronamespace, proname || '(' || oidvectortypes(proargtypes) || ')', oid::regprocedure::text,
+          SELECT oid, 'ROUTINE', pronamespace,
+                 proname || '(' || CASE WHEN prokind = 'a' AND pronargs = 0 THEN '*' ELSE oidvectortypes(proargtypes) END || ')', oid::regprocedure::text,
                  CASE prokind WHEN 'p' THEN 'PROCEDURE' WHEN 'a' THEN 'AGGREGATE' ELSE 'FUNCTION' END
             FROM pg_proc WHERE proacl IS NOT NULL OR NOT has_schema_privilege('public', pronamespace, 'USAGE')
         ) o (oid, kind, namespace, entry_name, name, entry_type)
@@ -136,7 +137,8 @@ record SourcePrivileges(List<UserConfig> users) {
           UNION ALL SELECT tableoid, oid, 'pg_class'::regclass, ev_class FROM pg_rewrite WHERE rulename = '_RETURN'
         ), objects (classid, oid, namespace, entry_type, name) AS (
           SELECT tableoid, oid, pronamespace, CASE prokind WHEN 'a' THEN 'AGGREGATE' ELSE 'FUNCTION' END,
-                 format('%s(%s)', proname, oidvectortypes(proargtypes)) FROM pg_proc
+                 format('%s(%s)', proname, CASE WHEN prokind = 'a' AND pronargs = 0 THEN '*' ELSE oidvectortypes(proargtypes) END)
+            FROM pg_proc
           UNION ALL SELECT tableoid, oid, relnamespace, 'SEQUENCE', relname FROM pg_class WHERE relkind = 'S'
         ), dependents (oid, entry_type, namespace, classid, objid) AS (
           SELECT o.oid, entry_type, namespace, classid, o.oid FROM objects o JOIN pg_namespace n ON n.oid = namespace
@@ -200,6 +202,27 @@ record SourcePrivileges(List<UserConfig> users) {
         """,
         plan.listLabels(),
         users.stream().map(UserConfig::name).toArray(String[]::new));
+  }
+
+  /** In the cluster, a SECURITY DEFINER routine runs as the owner of all tables. */
+  List<String> listRestrictedDefiners(Connection source, ImportPlan plan) throws SQLException {
+    return Queries.queryColumn(
+        source,
+        String.class,
+        """
+        SELECT format('give %s the owner of table %s, or make it SECURITY INVOKER; in the cluster it would have all privileges on that table',
+                      p.oid::regprocedure, min(t.oid::regclass::text))
+          FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace,
+               pg_class t JOIN pg_namespace s ON s.oid = relnamespace, (SELECT ?::text[]) plan (labels)
+         WHERE prosecdef AND format('%s %s.%s(%s)', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
+                                    n.nspname, proname, oidvectortypes(proargtypes)) = ANY (labels)
+           AND format('TABLE %s.%s', s.nspname, relname) = ANY (labels)
+           AND CASE WHEN prosecdef THEN strpos(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)), lower(relname)) > 0 END
+           AND NOT pg_has_role(proowner, relowner, 'USAGE')
+           AND NOT has_any_column_privilege(proowner, t.oid, 'SELECT, INSERT, UPDATE') AND NOT has_table_privilege(proowner, t.oid, 'DELETE')
+         GROUP BY p.oid ORDER BY 1
+        """,
+        (Object) plan.listLabels());
   }
 
   /** Returns the users that get only the privileges of PUBLIC. */

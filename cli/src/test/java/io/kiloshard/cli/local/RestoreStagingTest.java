@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ class RestoreStagingTest {
     LocalTopology topology = LocalTopology.create(6432, 1, 1);
     topology.addShard(0, false);
     ClusterConfig config = topology.createConfig(root);
-    ConfigFile.writeConfig(directory.resolve("cluster.json"), config);
+    Files.write(directory.resolve("cluster.json"), Json.encode(config));
     Archive archive = Archive.open(directory);
     try (RestoreStaging staging = RestoreStaging.open(root, archive)) {
       Path configFile = root.resolve("cluster.yaml");

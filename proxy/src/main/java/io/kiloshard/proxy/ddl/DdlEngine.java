@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs schema statements on all shards, inside the client's transaction if it has one. */
 public final class DdlEngine {
@@ -96,6 +98,15 @@ public final class DdlEngine {
                       new GlobalIndexBuilder(this, context.getGateway(), context.getSettings())
                           .rebuildIndex(indexName, context.getSearchPath(), result))
               .thenCompose(result -> rebuildClaims(context, indexName, result));
+      case DdlStatement.ReindexTables reindex ->
+          runMaintenance(context, new DdlStatement.Maintenance(reindex.sql(), "REINDEX"))
+              .thenCompose(
+                  result ->
+                      refillClaims(
+                          context,
+                          catalog ->
+                              listKeysWithRoutines(catalog, reindex, context.getSearchPath()),
+                          result));
       case DdlStatement.ConcurrentIndex index -> {
         requireAutocommit(context, "CREATE INDEX CONCURRENTLY");
         yield new IndexBuilder(this, context, index).createIndex();
@@ -125,7 +136,42 @@ public final class DdlEngine {
         indexName.size() > 1
             ? List.of(indexName.get(indexName.size() - 2))
             : context.getSearchPath();
-    if (findKey(context.getGateway().getCatalog(), schemas, indexName.getLast()).isEmpty()) {
+    return refillClaims(
+        context,
+        catalog -> findKey(catalog, schemas, indexName.getLast()).stream().toList(),
+        result);
+  }
+
+  /** Returns the keys whose claims a replaced function can have made wrong. */
+  private static List<GlobalUniqueKey> listKeysWithRoutines(
+      Catalog catalog, DdlStatement.ReindexTables reindex, List<String> searchPath) {
+    List<String> tableName = reindex.table();
+    Stream<Table> tables =
+        tableName != null
+            ? catalog.resolveTable(tableName, searchPath).stream()
+            : catalog.tables().stream()
+                .filter(
+                    table ->
+                        reindex.schema() == null || table.name().schema().equals(reindex.schema()));
+    return tables
+        .flatMap(table -> table.globalUniqueKeys().stream())
+        .filter(
+            key ->
+                Stream.concat(
+                        key.parts().stream()
+                            .filter(part -> part.column() == null)
+                            .map(GlobalUniqueKey.Part::expression),
+                        Stream.ofNullable(key.predicate()))
+                    .flatMap(sql -> Lexer.tokenize(sql).stream())
+                    .anyMatch(
+                        token ->
+                            token.isIdentifier() && catalog.findRoutine(token.value()).isPresent()))
+        .toList();
+  }
+
+  private CompletableFuture<Result> refillClaims(
+      QueryContext context, Function<Catalog, List<GlobalUniqueKey>> keyFinder, Result result) {
+    if (keyFinder.apply(context.getGateway().getCatalog()).isEmpty()) {
       return CompletableFuture.completedFuture(result);
     }
     // The new catalog version ends the bucket moves that have copied the old claims.
@@ -144,10 +190,7 @@ public final class DdlEngine {
                         .thenCompose(
                             _ ->
                                 new ClaimTables(access)
-                                    .refillTables(
-                                        findKey(catalog, schemas, indexName.getLast()).stream()
-                                                .toList()
-                                            ::contains))
+                                    .refillTables(keyFinder.apply(catalog)::contains))
                         .thenApply(_ -> result)));
   }
 

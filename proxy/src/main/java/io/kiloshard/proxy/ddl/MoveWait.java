@@ -68,7 +68,11 @@ final class MoveWait {
   /** In a transaction block, any change can precede one that restarts the moves. */
   private static boolean mayRestartMoves(DdlStatement statement, boolean isInTransactionBlock) {
     return switch (statement) {
-      case DdlStatement.Lock _, DdlStatement.Maintenance _, DdlStatement.SuspendChecks _ -> false;
+      case DdlStatement.Lock _,
+          DdlStatement.Maintenance _,
+          DdlStatement.ReindexTables _,
+          DdlStatement.SuspendChecks _ ->
+          false;
       case DdlStatement.ConcurrentIndex index -> index.unique();
       case DdlStatement.SchemaChange change ->
           isInTransactionBlock || !ROW_PRESERVING_KINDS.contains(change.kind());

@@ -140,9 +140,17 @@ public final class DdlParser {
     if (cursor.isAt("(")) {
       cursor.skipBalanced();
     }
-    return cursor.acceptTokens("index", "concurrently") || cursor.acceptTokens("index")
-        ? new DdlStatement.Reindex(sql, cursor.expectQualifiedName())
-        : new DdlStatement.Maintenance(sql, "REINDEX");
+    if (!cursor.isAtAny("index", "table", "schema", "database")) {
+      return new DdlStatement.Maintenance(sql, "REINDEX");
+    }
+    String objectType = cursor.next().value();
+    cursor.acceptTokens("concurrently");
+    return switch (objectType) {
+      case "index" -> new DdlStatement.Reindex(sql, cursor.expectQualifiedName());
+      case "table" -> new DdlStatement.ReindexTables(sql, cursor.expectQualifiedName(), null);
+      case "schema" -> new DdlStatement.ReindexTables(sql, null, cursor.expectIdentifier());
+      default -> new DdlStatement.ReindexTables(sql, null, null);
+    };
   }
 
   private DdlStatement parseDrop() {

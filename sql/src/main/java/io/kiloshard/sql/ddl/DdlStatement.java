@@ -55,6 +55,10 @@ public sealed interface DdlStatement {
   /** {@code REINDEX INDEX}, which also cleans a global index. */
   record Reindex(String sql, List<String> indexName) implements DdlStatement {}
 
+  /** REINDEX of a {@code table}, of the tables of a {@code schema}, or of all if both are null. */
+  record ReindexTables(String sql, @Nullable List<String> table, @Nullable String schema)
+      implements DdlStatement {}
+
   /** {@code DROP INDEX CONCURRENTLY}, where {@code drop} lacks that keyword. */
   record ConcurrentDrop(SchemaChange drop, List<String> indexName) implements DdlStatement {}
 

@@ -470,6 +470,29 @@ class DdlTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE normalized.users", "SCHEMA CONCURRENTLY normalized"})
+  void reindexOfATableRefillsTheClaimsOfAReplacedFunction(String target) throws SQLException {
+    String function =
+        "CREATE OR REPLACE FUNCTION normalized.fold_email(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT %s($1)'";
+    Sql.executeSql(
+        first,
+        "CREATE SCHEMA normalized",
+        function.formatted("btrim"),
+        "CREATE TABLE normalized.users (k int, email text) WITH (shard_key = 'k')",
+        "CREATE UNIQUE INDEX ON normalized.users (normalized.fold_email(email))",
+        "INSERT INTO normalized.users VALUES (0, 'Ann')",
+        function.formatted("lower"));
+
+    Sql.executeSql(first, "REINDEX " + target);
+
+    for (int key = 1; key < 10; key++) {
+      Sql.assertSqlState(
+          "23505", first, "INSERT INTO normalized.users VALUES (" + key + ", 'Ann')");
+    }
+    Sql.executeSql(first, "DROP SCHEMA normalized CASCADE");
+  }
+
   @Test
   void reindexOfAGlobalKeyLocksNoTableOfAnotherSchema() throws SQLException {
     for (String schema : List.of("north", "south")) {

@@ -445,6 +445,27 @@ class ImportSafetyTest {
   }
 
   @Test
+  void grantsNoCallThatTheSourceDenies() throws Exception {
+    executeSql(
+        source,
+        """
+        CREATE AGGREGATE count_rows(*) (sfunc = int8inc, stype = int8, initcond = 0);
+        REVOKE ALL ON FUNCTION count_rows FROM PUBLIC;
+        CREATE TABLE bonuses (amount int PRIMARY KEY);
+        CREATE FUNCTION get_bonus() RETURNS int STABLE SECURITY DEFINER RETURN (SELECT amount FROM bonuses);
+        CREATE ROLE restricted; ALTER FUNCTION get_bonus OWNER TO restricted
+        """);
+    assertThat(tryImport("check").output()).contains("get_bonus() the owner", "Needed changes: 1");
+    executeSql(source, "DROP FUNCTION get_bonus");
+    runImport("start");
+    runImport("cutover");
+
+    try (Connection stranger = openUserConnection("stranger")) {
+      assertSqlState("42501", stranger, "SELECT count_rows(*)");
+    }
+  }
+
+  @Test
   void checkNamesAViewThatNeedsItsOwnersPrivileges() throws Exception {
     executeSql(
         source,

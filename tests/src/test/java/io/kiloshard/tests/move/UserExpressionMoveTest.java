@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.jdbc.PgResultSet;
 import org.postgresql.util.PGobject;
@@ -594,6 +596,97 @@ class UserExpressionMoveTest {
                 assertThat(Sql.queryRows(connection, "SELECT id FROM " + table))
                     .as(table)
                     .containsExactly(List.of("2")));
+  }
+
+  @Test
+  void referenceActionOnTheTargetChangesNoToastedValue() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE categories (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id int PRIMARY KEY, category int REFERENCES categories ON DELETE SET NULL, notes text)",
+        "CREATE FUNCTION clear_notes() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.notes = NULL; RETURN NEW; END'",
+        "CREATE TRIGGER clear_notes BEFORE UPDATE ON items FOR EACH ROW WHEN (NEW.category IS NULL) EXECUTE FUNCTION clear_notes()",
+        "INSERT INTO categories VALUES (1), (2)",
+        "INSERT INTO items SELECT 1, 1, string_agg(md5(n::text), '') FROM generate_series(1, 200) n");
+
+    moveBesideWrites("UPDATE items SET category = 2", "DELETE FROM categories WHERE id = 1");
+
+    assertThat(Sql.queryString(connection, "SELECT length(notes) FROM items")).isEqualTo("6400");
+  }
+
+  @Test
+  void referenceActionThatFailsOnACopyIsRetryable() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE categories (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (category int CHECK (category IS NOT NULL) REFERENCES categories ON DELETE SET NULL)",
+        "INSERT INTO categories VALUES (1), (2)",
+        "INSERT INTO items VALUES (1)");
+    String delete = "DELETE FROM categories WHERE id = 1";
+
+    finishMove(
+        moveBesideAction(
+            () -> {
+              Sql.executeSql(connection, "UPDATE items SET category = 2");
+              Sql.assertSqlState("40001", connection, delete);
+            }));
+
+    Sql.executeSql(connection, delete);
+    Sql.assertSqlState("23514", connection, "DELETE FROM categories");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE parents SET category = 2; UPDATE categories SET price = 1",
+        "UPDATE parents SET state = 1; DELETE FROM categories WHERE id = 2"
+      })
+  void attemptOutlastsWritesThatRedirectNoAction(String writes) throws Exception {
+    createCascadingTables();
+
+    moveBesideWrites(writes.split("; "));
+
+    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM parents, children")).isOne();
+  }
+
+  @Test
+  void referenceActionOnTheTargetDeletesNoChildOfAReplacedParent() throws Exception {
+    createCascadingTables();
+    CompletableFuture<?> move;
+    try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
+      move =
+          moveBesideAction(
+              () -> {
+                Sql.executeSql(
+                    connection,
+                    "DELETE FROM parents; INSERT INTO parents VALUES (1, 2); INSERT INTO children VALUES (1)");
+                Sql.executeSql(target, "BEGIN", "SELECT FROM m.parents FOR UPDATE");
+              });
+      Polling.waitUntil(
+          "the move waits for the outdated parent",
+          () ->
+              Sql.queryLong(
+                      target,
+                      "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted")
+                  > 0);
+      // This is what the deletion of category 1 does on the target at that moment.
+      Sql.executeSql(target, "DELETE FROM m.parents WHERE category = 1", "COMMIT");
+    }
+    finishMove(move);
+
+    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM parents, children")).isOne();
+  }
+
+  /** Without a primary key, a changed parent is copied again. */
+  private void createCascadingTables() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE categories (id int PRIMARY KEY, price int) WITH (reference = true)",
+        "CREATE TABLE parents (id int UNIQUE, category int REFERENCES categories ON DELETE CASCADE ON UPDATE CASCADE, state int)",
+        "CREATE TABLE children (parent int PRIMARY KEY REFERENCES parents (id) ON DELETE CASCADE)",
+        "INSERT INTO categories VALUES (1), (2)",
+        "INSERT INTO parents VALUES (1, 1)",
+        "INSERT INTO children VALUES (1)");
   }
 
   private void createTypeWithDifferentOids() throws SQLException {
