@@ -12,3 +12,7 @@ so `check` names those uses instead of letting them fail after the cutover. The 
 Revoking USAGE in the cluster would be closer to the source. But the proxy writes the names of types and functions into its own statements, which would then fail.
 
 **Test.** `ImportSafetyTest.exposesNoFunctionOfAPrivateSchema` and `checkNamesAnIndirectCallOfAPrivateFunction`.
+
+**Further cases.** A model tester (`import_check_misses_privileges`, `import_widens_privileges`) found that `check` missed private sequences and aggregates, a view on a view, and a view whose reader may not read its tables.
+A revoked aggregate without arguments became callable, because `pg_dump` labels it `name(*)`. A SECURITY DEFINER function gained the privileges of the tables' owner; `check` now names one whose text has a table on which
+its owner has no privilege. Tests: `checkNamesAViewThatNeedsItsOwnersPrivileges` and `grantsNoCallThatTheSourceDenies`.
