@@ -204,27 +204,6 @@ record SourcePrivileges(List<UserConfig> users) {
         users.stream().map(UserConfig::name).toArray(String[]::new));
   }
 
-  /** In the cluster, a SECURITY DEFINER routine runs as the owner of all tables. */
-  List<String> listRestrictedDefiners(Connection source, ImportPlan plan) throws SQLException {
-    return Queries.queryColumn(
-        source,
-        String.class,
-        """
-        SELECT format('give %s the owner of table %s, or make it SECURITY INVOKER; in the cluster it would have all privileges on that table',
-                      p.oid::regprocedure, min(t.oid::regclass::text))
-          FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace,
-               pg_class t JOIN pg_namespace s ON s.oid = relnamespace, (SELECT ?::text[]) plan (labels)
-         WHERE prosecdef AND format('%s %s.%s(%s)', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
-                                    n.nspname, proname, oidvectortypes(proargtypes)) = ANY (labels)
-           AND format('TABLE %s.%s', s.nspname, relname) = ANY (labels)
-           AND CASE WHEN prosecdef THEN strpos(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)), lower(relname)) > 0 END
-           AND NOT pg_has_role(proowner, relowner, 'USAGE')
-           AND NOT has_any_column_privilege(proowner, t.oid, 'SELECT, INSERT, UPDATE') AND NOT has_table_privilege(proowner, t.oid, 'DELETE')
-         GROUP BY p.oid ORDER BY 1
-        """,
-        (Object) plan.listLabels());
-  }
-
   /** Returns the users that get only the privileges of PUBLIC. */
   List<String> listUsersWithoutRole(Connection source) throws SQLException {
     List<String> roles =

@@ -6,6 +6,7 @@ import io.kiloshard.sql.plan.AtomicNode;
 import io.kiloshard.sql.plan.BindLiteralsNode;
 import io.kiloshard.sql.plan.BindValueNode;
 import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
 import io.kiloshard.sql.plan.CheckViewsNode;
 import io.kiloshard.sql.plan.ChooseKeysetNode;
@@ -103,6 +104,9 @@ final class PlanCompiler {
               maxBytes);
       case LockReferenceTablesNode node ->
           new LockReferenceTablesOperator(node.tables(), compileNode(node.input()));
+      case CheckReferenceCopiesNode node ->
+          new CheckReferenceCopiesOperator(
+              node.lockedTables(), node.changedTables(), compileNode(node.input()));
       case ModifyNode node -> new ModifyOperator(node.query());
       case WithNode node ->
           new WithOperator(
