@@ -30,7 +30,8 @@ record SourcePrivileges(List<UserConfig> users) {
                  CASE relkind WHEN 'S' THEN 'SEQUENCE' WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END
             FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'S')
           UNION ALL
-          SELECT oid, 'ROUTINE', pronamespace, proname || '(' || oidvectortypes(proargtypes) || ')', oid::regprocedure::text,
+          SELECT oid, 'ROUTINE', pronamespace,
+                 proname || '(' || CASE WHEN prokind = 'a' AND pronargs = 0 THEN '*' ELSE oidvectortypes(proargtypes) END || ')', oid::regprocedure::text,
                  CASE prokind WHEN 'p' THEN 'PROCEDURE' WHEN 'a' THEN 'AGGREGATE' ELSE 'FUNCTION' END
             FROM pg_proc WHERE proacl IS NOT NULL OR NOT has_schema_privilege('public', pronamespace, 'USAGE')
         ) o (oid, kind, namespace, entry_name, name, entry_type)
@@ -136,7 +137,8 @@ record SourcePrivileges(List<UserConfig> users) {
           UNION ALL SELECT tableoid, oid, 'pg_class'::regclass, ev_class FROM pg_rewrite WHERE rulename = '_RETURN'
         ), objects (classid, oid, namespace, entry_type, name) AS (
           SELECT tableoid, oid, pronamespace, CASE prokind WHEN 'a' THEN 'AGGREGATE' ELSE 'FUNCTION' END,
-                 format('%s(%s)', proname, oidvectortypes(proargtypes)) FROM pg_proc
+                 format('%s(%s)', proname, CASE WHEN prokind = 'a' AND pronargs = 0 THEN '*' ELSE oidvectortypes(proargtypes) END)
+            FROM pg_proc
           UNION ALL SELECT tableoid, oid, relnamespace, 'SEQUENCE', relname FROM pg_class WHERE relkind = 'S'
         ), dependents (oid, entry_type, namespace, classid, objid) AS (
           SELECT o.oid, entry_type, namespace, classid, o.oid FROM objects o JOIN pg_namespace n ON n.oid = namespace
