@@ -91,8 +91,10 @@ public final class ImportCheck {
       check.problems.addAll(privileges.listMissingSchemaPrivileges(source, plan));
       check.problems.addAll(privileges.listMissingViewPrivileges(source, plan));
       check.checkEscapedStrings();
+      check.checkDefiners();
       check.checkHashPartitions();
       check.checkLocale();
+      check.checkSessionDefaults();
       check.checkSchema();
       return new Report(check.problems, check.notes);
     }
@@ -184,6 +186,29 @@ public final class ImportCheck {
             (Object) plan.listLabels()));
   }
 
+  /** One role owns every object of the cluster, so such a function would gain privileges. */
+  private void checkDefiners() throws SQLException {
+    problems.addAll(
+        Queries.queryColumn(
+            source,
+            String.class,
+            """
+            WITH labels AS (SELECT unnest(?::text[]) AS label)
+            SELECT format('review %s, and make it SECURITY INVOKER or give it to the owner of %s; in the cluster it would run with all privileges, which %s lacks',
+                          p.oid::regprocedure, min(c.oid::regclass::text), proowner::regrole)
+              FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace,
+                   pg_class c JOIN pg_namespace cn ON cn.oid = relnamespace
+             WHERE prosecdef AND relkind IN ('r', 'p')
+               AND format('%s %s.%s(%s)', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
+                          n.nspname, proname, oidvectortypes(proargtypes)) IN (TABLE labels)
+               AND format('TABLE %s.%s', cn.nspname, relname) IN (TABLE labels)
+               AND NOT (SELECT bool_and(has_table_privilege(proowner, c.oid, privilege))
+                          FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) privilege)
+             GROUP BY p.oid, proowner ORDER BY 1
+            """,
+            (Object) plan.listLabels()));
+  }
+
   /** PostgreSQL hashes an enum by its OID, so each server chooses other partitions. */
   private void checkHashPartitions() throws SQLException {
     for (SourceTable table : plan.tables()) {
@@ -209,6 +234,20 @@ public final class ImportCheck {
           "text sorts by %s on the source and by %s here; 'kiloshard locale set' changes that"
               .formatted(sourceLocale, targetLocale));
     }
+  }
+
+  /** A custom parameter's value can be a secret, so only names are printed. */
+  private void checkSessionDefaults() throws SQLException {
+    notes.addAll(
+        Queries.queryColumn(
+            source,
+            String.class,
+            """
+            SELECT format('the source sets %s for %s, which is not imported; set it in section postgresql or in the connections',
+                          split_part(setting, '=', 1), CASE setrole WHEN 0 THEN 'all roles' ELSE 'role ' || setrole::regrole END)
+              FROM pg_db_role_setting, unnest(setconfig) setting
+             WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) ORDER BY 1
+            """));
   }
 
   /** The cluster itself judges each statement, in a transaction that is rolled back. */

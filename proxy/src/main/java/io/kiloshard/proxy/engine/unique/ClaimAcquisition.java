@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Takes the claims of distinct keys for one transaction, unless an existing row has the key. */
@@ -23,6 +25,8 @@ final class ClaimAcquisition {
   enum Purpose {
     /** The transaction has already written the rows with these keys. */
     WRITTEN_ROWS,
+    /** A key that ON CONFLICT does not cover, so that an existing row only fails the statement. */
+    UNIQUE_CHECK,
     INSERT,
     /** Several rows that ON CONFLICT handles. It locks claims on one shard after another. */
     ORDERED_INSERT,
@@ -47,6 +51,9 @@ final class ClaimAcquisition {
   private final List<Revocations.Revocation> revocations = new ArrayList<>();
   private final Map<UUID, Claim> takeovers = new HashMap<>();
   private final Map<UUID, String> holders = new HashMap<>();
+
+  /** A row lock needs the UPDATE privilege. */
+  private boolean mayLockRows = true;
 
   ClaimAcquisition(ClaimStore store, ShardGateway gateway, Purpose purpose) {
     this.store = store;
@@ -99,6 +106,7 @@ final class ClaimAcquisition {
     String holder = Claim.decodeText(row[1]);
     boolean isNew = row[2][0] == 't';
     long token = row[3] == null ? 0 : -Long.parseLong(new String(row[3], UTF_8));
+    mayLockRows = row[4][0] == 't';
     boolean isOwn = Objects.equals(holder, claim.shardKey());
     if (!isOwn && claim.shardKey() != null) {
       takeovers.put(claim.digest(), claim);
@@ -119,8 +127,7 @@ final class ClaimAcquisition {
   }
 
   private CompletableFuture<Void> findHolders() {
-    return store
-        .lockRows(gateway, List.copyOf(unverified.values()), purpose == Purpose.SINGLE_UPSERT)
+    return findRows(List.copyOf(unverified.values()))
         .thenAccept(
             digests -> {
               for (UUID digest : digests) {
@@ -129,6 +136,26 @@ final class ClaimAcquisition {
                 takeovers.remove(digest);
               }
             });
+  }
+
+  /**
+   * A row that no read finds cannot be locked either. One that it finds needs no lock if it only
+   * fails the statement, and is still current.
+   */
+  private CompletableFuture<Set<UUID>> findRows(List<Claim> claims) {
+    Supplier<CompletableFuture<Set<UUID>>> lock =
+        () -> store.lockRows(gateway, claims, purpose == Purpose.SINGLE_UPSERT);
+    return mayLockRows
+        ? lock.get()
+        : store
+            .findHeldClaims(gateway, claims)
+            .thenCompose(
+                held ->
+                    held.isEmpty()
+                            || (areWritten || purpose == Purpose.UNIQUE_CHECK)
+                                && !gateway.hasSingleSnapshot()
+                        ? CompletableFuture.completedFuture(held.keySet())
+                        : lock.get());
   }
 
   /** A revocation waits for an INSERT that has passed its check, so the row can have appeared. */
