@@ -12,7 +12,8 @@ shard.
 that can queue a deferrable trigger which writes. The marker restores the transaction's constraint modes, so the events that the round queues wait for the next round. A round that uses no command ID is the last.
 
 **Cost.** Bookkeeping version 5, with one unlogged table. Such a transaction inserts and deletes three to five rows there on each shard, and needs one more round trip to PostgreSQL for each generation of events.
-So does a cross-shard transaction that writes after DDL.
+So does a cross-shard transaction that writes after DDL. A model tester measured 2,870 instead of 4,811 one-row commits with such a trigger in 3 s. Each round also names every DEFERRABLE INITIALLY IMMEDIATE constraint
+of the database. With one SET CONSTRAINTS for each of 500, a commit took 29 ms (`deferred_load`), so they share one.
 
 **Failed attempts.** Each made some triggers immediate by name, and then all others.
 - All deferrable triggers that write: they ran before the checks that were queued earlier.

@@ -21,4 +21,4 @@ afterwards, six clients ran the test's contended statements about 37,000 times t
 **Tests.** `InterleavingTest.skippedInsertLocksNoRow`, `skippedInsertOfAQueryLocksNoRow` and `skippedInsertWaitsForTheWriterOfItsKey`.
 
 **A local conflict target.** A model tester found that `ON CONFLICT (tenant, id) DO NOTHING` still locked the skipped row through its other, global key (`skipped_upsert_locks_row`). Such a statement now reserves only the keys
-that no row has, which costs two reads. If a row with an existing key is inserted after all, its claim follows the write, as for an UPDATE (`skippedInsertLocksNoRow`).
+that no row has, which costs two reads. If a row with an existing key is inserted after all, the statement is repeated with locks (`skippedInsertLocksNoRow`).

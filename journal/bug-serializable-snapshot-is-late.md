@@ -23,4 +23,7 @@ The query without a table waits for up to 1 s for the serializable writers of ev
 **No exporter.** On a shard that already has 16 exporters, no free backend or an outage, the snapshot was late too. Each reply from it now has the age of the last commit on its tables and buckets, and the proxy
 gives `40001` unless that precedes the first query. The agents of 593509b0 are exempt, since no retry would find an exporter.
 
+**Regression.** A model tester saw that error in 3% of the read-only transactions of 24 clients (`serializable_false_conflicts`), and for a repeated read. Requests beyond the limit now wait for up to 250 ms
+for an exporter, which they all share. A statement's tables and buckets are checked only once.
+
 **Tests.** `TransactionStateTest.serializableTakesItsSnapshotAtQueryWithoutTable` and the other methods there that start with `serializable` or `deferrable`.

@@ -46,13 +46,21 @@ $$;
 -- Naming a constraint needs the privilege to use its schema, which the client may lack.
 CREATE OR REPLACE FUNCTION kiloshard.restore_initial_modes() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  names CONSTANT text[] = ARRAY(
+    SELECT connamespace::regnamespace::text || '.' || quote_ident(conname) FROM pg_constraint
+     WHERE condeferrable AND NOT condeferred AND conparentid = 0);
 BEGIN
   PERFORM kiloshard.check_round_call();
   SET CONSTRAINTS ALL DEFERRED;
-  PERFORM kiloshard.set_constraint_mode(format('SET CONSTRAINTS "%s"."%s" IMMEDIATE',
-                                               replace(nspname, '"', '""'), replace(conname, '"', '""')), NULL)
-     FROM pg_constraint c JOIN pg_namespace n ON n.oid = connamespace
-    WHERE condeferrable AND NOT condeferred AND conparentid = 0;
+  IF names <> '{}' THEN
+    BEGIN
+      EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', array_to_string(names, ', '));
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+      -- The transaction's snapshot has a constraint that has been dropped since.
+      PERFORM kiloshard.set_constraint_mode(format('SET CONSTRAINTS %s IMMEDIATE', name), NULL) FROM unnest(names) name;
+    END;
+  END IF;
 END
 $$;
 

@@ -33,6 +33,7 @@ public final class RuntimeIsolationHost implements IsolationHost {
         new SerializableExporter(
             pool,
             runtime.getGate(),
+            runtime.getEventLoop(),
             runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
   }
 

@@ -2,9 +2,12 @@ package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.ArrayList;
@@ -12,10 +15,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The snapshot of each shard for a SERIALIZABLE transaction, which later imports one. */
 final class SerializableSnapshots {
   private static final long SILENCE_MILLIS = 1000;
+
+  private record Read(TableSet tables, BucketSet buckets) {}
 
   private final Cut cut;
   private final boolean isDeferrable;
@@ -25,6 +32,11 @@ final class SerializableSnapshots {
    * those on which a DEFERRABLE transaction would still be waiting for a writer.
    */
   private final Set<Integer> uncheckedShardIds = new HashSet<>();
+
+  /**
+   * What the transaction has read without a commit since the exports. Later commits do not matter.
+   */
+  private final Set<Read> checkedReads = new HashSet<>();
 
   private long endNanos;
 
@@ -93,12 +105,35 @@ final class SerializableSnapshots {
   }
 
   /**
-   * Replaces the reply to a request with {@link ReadScope#ALL_COMMITS} by 40001, if its rows may
-   * have had a commit since the exports.
+   * Sends a request through {@code sender}, which must apply the given function to it. Replaces the
+   * reply by 40001 if its rows may have had a commit between the exports and the shard's snapshot.
    */
-  ShardReply checkReply(ShardReply reply) {
-    return reply instanceof ShardReply.Completed completed
-            && !ReadScope.precedesStart(completed.quietNanos(), System.nanoTime() - endNanos)
+  CompletableFuture<ShardReply> checkReply(
+      Function<UnaryOperator<ShardRequest>, CompletableFuture<ShardReply>> sender) {
+    var reads = new ArrayList<Read>(1);
+    return sender
+        .apply(
+            request -> {
+              if (!(request instanceof ShardRequest.Execute execute)) {
+                return request;
+              }
+              reads.add(
+                  new Read(
+                      execute.call().statement().effects().getAccessedTables(), execute.buckets()));
+              return execute.withReadScope(ReadScope.ALL_COMMITS);
+            })
+        .thenApply(reply -> checkedReads.containsAll(reads) ? reply : checkCommits(reply, reads));
+  }
+
+  private ShardReply checkCommits(ShardReply reply, List<Read> reads) {
+    if (!(reply instanceof ShardReply.Completed completed)) {
+      return reply;
+    }
+    boolean isQuiet = ReadScope.precedesStart(completed.quietNanos(), System.nanoTime() - endNanos);
+    if (isQuiet) {
+      checkedReads.addAll(reads);
+    }
+    return !isQuiet
         ? new ShardReply.Failed(
             new SqlException(
                     SqlState.SERIALIZATION_FAILURE,

@@ -7,7 +7,6 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.core.shard.Isolation;
-import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SavepointCommand;
 import io.kiloshard.core.shard.SavepointCommand.Action;
@@ -271,20 +270,15 @@ public final class Transaction {
               SerializableSnapshots checker = current.findChecker(shardId);
               return checker == null
                   ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
-                  : enqueueRequest(
-                          shardId,
-                          statement,
-                          writes,
-                          currentSettings,
-                          requestFactory.andThen(Transaction::askForLastCommit))
-                      .thenApply(checker::checkReply);
+                  : checker.checkReply(
+                      addScope ->
+                          enqueueRequest(
+                              shardId,
+                              statement,
+                              writes,
+                              currentSettings,
+                              requestFactory.andThen(addScope)));
             });
-  }
-
-  private static ShardRequest askForLastCommit(ShardRequest request) {
-    return request instanceof ShardRequest.Execute execute
-        ? execute.withReadScope(ReadScope.ALL_COMMITS)
-        : request;
   }
 
   /** A portal's further rows can write, lock or fail, so they too follow the savepoints. */

@@ -1,14 +1,13 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.sql.ddl.DdlChanges;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.sql.ddl.DdlChanges;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Decides whether a request can have changed data, so that a repetition would be visible. */
 public final class WriteEffects {

@@ -70,7 +70,9 @@ public record KeySql(Table table, GlobalUniqueKey key) {
       } else if (token.is(".") && !cursor.isAtEnd() && !cursor.peek(1).is(".")) {
         // A field, or the name of a qualified function.
         cursor.next();
-      } else if (token.isIdentifier() && !isKeyword(token, sql) && !cursor.isAtAny("(", ".", "=>")) {
+      } else if (token.isIdentifier()
+          && !isKeyword(token, sql)
+          && !cursor.isAtAny("(", ".", "=>")) {
         names.add(token);
       }
     }

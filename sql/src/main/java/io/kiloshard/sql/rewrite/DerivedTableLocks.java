@@ -51,6 +51,7 @@ public final class DerivedTableLocks {
   private static boolean isShardedPage(Source source) {
     return source.getItem() instanceof FromItem.DerivedTable table
         && !table.isLateral()
+        && !source.isNullable()
         && table.query().limit() != null
         && table.query().locking() == null
         && requireNonNull(source.getSubquery()).getSources().stream()

@@ -363,6 +363,8 @@ class TransactionStateTest {
           .isOne();
       assertSqlState("40001", sessions.getLast(), "SELECT price FROM state_seats WHERE id = 1");
       assertThat(queryLong(sessions.get(18), "SELECT price FROM state_seats WHERE id = 2")).isOne();
+      executeSql(rival, "UPDATE state_seats SET price = 2 WHERE id = 2");
+      assertThat(queryLong(sessions.get(18), "SELECT price FROM state_seats WHERE id = 2")).isOne();
     } finally {
       for (Connection session : sessions) {
         executeSql(session, "ROLLBACK");

@@ -342,7 +342,7 @@ class InterleavingTest {
   void skippedInsertLocksNoRow(boolean conflictsOnLocalKey) throws SQLException {
     String skippedInsert =
         conflictsOnLocalKey
-            ? formatInsert(firstKey, "a") + " ON CONFLICT (id) DO NOTHING"
+            ? formatInsert(firstKey, "a") + " ON CONFLICT (id, nickname) DO NOTHING"
             : formatInsert(secondKey, "a") + " ON CONFLICT DO NOTHING";
     executeSql(holder, formatInsert(firstKey, "a"));
     executeSql(holder, "BEGIN", skippedInsert);

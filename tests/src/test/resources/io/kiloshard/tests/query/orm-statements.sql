@@ -19,4 +19,5 @@ REFUSED UPDATE orders t SET status = o.ctid::text FROM orders o WHERE t.ctid = o
 SELECT b.*, o.id FROM (SELECT id, name FROM buyers b ORDER BY name, id LIMIT 3) AS b LEFT OUTER JOIN orders o ON b.id = o.buyer_id ORDER BY b.name, b.id, o.id FOR UPDATE OF b SKIP LOCKED
 SELECT b.*, o.id FROM (SELECT id, name FROM buyers ORDER BY id LIMIT 3 OFFSET 1) AS b JOIN orders o ON b.id = o.buyer_id ORDER BY b.id, o.id FOR NO KEY UPDATE
 SELECT * FROM (SELECT DISTINCT name FROM buyers LIMIT 3) AS b FOR UPDATE
+SELECT o.id FROM orders o LEFT JOIN (SELECT id FROM buyers LIMIT 5) b ON b.id = o.buyer_id FOR UPDATE OF b
 REFUSED SELECT * FROM (SELECT id FROM buyers) AS b WHERE id > 3 FOR UPDATE

@@ -42,12 +42,22 @@ final class ExistingKeys {
     return holdersByRow;
   }
 
-  /** Must precede the statement's writes. {@code claimsByRow} has its keys of {@code arbiter}. */
-  CompletableFuture<Void> findHolders(ClaimStore arbiter, Map<Integer, Claim> claimsByRow) {
+  /** Returns the digests that {@link #findHolders} has found for {@code store}. */
+  Set<UUID> listHeldDigests(ClaimStore store) {
+    return heldKeys.getOrDefault(store, Map.of()).keySet();
+  }
+
+  /**
+   * Must precede the statement's writes. {@code claimsByRow} has its keys of {@code store}.
+   *
+   * @param isArbiter if false, only a conflict on another key can skip a row that has such a key
+   */
+  CompletableFuture<Void> findHolders(
+      ClaimStore store, Map<Integer, Claim> claimsByRow, boolean isArbiter) {
     Map<UUID, Claim> claims =
         claimsByRow.values().stream()
             .collect(Collectors.toMap(Claim::digest, claim -> claim, (first, _) -> first));
-    return arbiter
+    return store
         .readClaims(gateway, claims.keySet())
         .thenCompose(
             versions -> {
@@ -59,15 +69,17 @@ final class ExistingKeys {
                           requireNonNull(claims.get(digest)).withShardKey(version.getFirst()));
                     }
                   });
-              return arbiter.findHeldClaims(gateway, candidates);
+              return store.findHeldClaims(gateway, candidates);
             })
         .thenAccept(
             held -> {
-              heldKeys.put(arbiter, held);
+              if (!held.isEmpty()) {
+                heldKeys.put(store, held);
+              }
               claimsByRow.forEach(
                   (rowIndex, claim) -> {
                     Claim holder = held.get(claim.digest());
-                    if (holder != null) {
+                    if (holder != null && isArbiter) {
                       holdersByRow.putIfAbsent(rowIndex, requireNonNull(holder.shardKey()));
                     }
                   });
@@ -76,10 +88,11 @@ final class ExistingKeys {
 
   /** Runs {@code insert}, and rejects it unless each key that was found still has its row. */
   CompletableFuture<Void> runInsert(ClaimingWrite write, Supplier<CompletableFuture<Void>> insert) {
-    if (holdersByRow.isEmpty()) {
+    if (heldKeys.isEmpty()) {
       return insert.get();
     }
     gateway.makeWritesUndoable();
+    heldKeys.keySet().forEach(write::trackArbiter);
     // A row that takes one of these keys rejects the attempt. It must not wait for the claim first,
     // whose holder may be waiting for that row.
     heldKeys.forEach(

@@ -242,11 +242,16 @@ record UniqueInsert(
     }
 
     CompletableFuture<String> insertSegments(boolean canSpeculate) {
-      boolean skipsLocks = canSpeculate && !plan.arbiters.isEmpty() && !updatesOnConflict();
+      boolean skipsLocks =
+          canSpeculate && plan.text.getOnConflict() != null && !updatesOnConflict();
       var allRows = new RowRange(0, plan.text.getRowCount());
       return Futures.runSequentially(
-              skipsLocks ? plan.arbiters : List.of(),
-              arbiter -> existingKeys.findHolders(arbiter, listClaims(arbiter, allRows)))
+              !skipsLocks
+                  ? List.<ClaimStore>of()
+                  : plan.arbiters.isEmpty() ? plan.stores : plan.arbiters,
+              store ->
+                  existingKeys.findHolders(
+                      store, listClaims(store, allRows), !plan.arbiters.isEmpty()))
           .thenCompose(
               _ -> {
                 holdersByRow.putAll(existingKeys.getHoldersByRow());
@@ -301,6 +306,9 @@ record UniqueInsert(
     private CompletableFuture<?> reserveKeys(ClaimStore store, RowRange segment) {
       Map<Integer, Claim> claims = listClaims(store, segment);
       claims.keySet().removeAll(existingKeys.getHoldersByRow().keySet());
+      claims
+          .values()
+          .removeIf(claim -> existingKeys.listHeldDigests(store).contains(claim.digest()));
       boolean isArbiter = plan.arbiters.contains(store);
       var distinct = new LinkedHashMap<UUID, Claim>();
       for (Claim claim : claims.values()) {
