@@ -9,3 +9,5 @@
 **Fix.** The controller deletes both before it publishes a base backup, and a restore does not verify them. They still exist while the backup is being copied. A restore by 593509b0 rejects such a base backup as incomplete.
 
 **Test.** `ArchivedSecretsTest`. An assertion in `BackupTest` passed without the fix, since a primary that gains its first standby has no password file yet.
+
+A later model tester read that a cancelled base backup kept those files. A failed or cancelled one is now deleted, which the same test checks. That of a killed controller stays until the next one starts in its chain.

@@ -11,7 +11,7 @@ import io.kiloshard.controller.replication.StandbyRemoval;
 import io.kiloshard.controller.shard.ShardLifecycle;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
-import io.kiloshard.controller.state.RoutingTableFile;
+import io.kiloshard.controller.state.RecordCopy;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.controller.status.StatusCollector;
 import io.kiloshard.controller.status.StatusPage;
@@ -20,6 +20,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
@@ -42,7 +43,7 @@ public final class ControllerServer implements AutoCloseable {
   /** While a drained shard deletes its rows, each check fetches the reports of all shards. */
   private static final Duration REMOVAL_INTERVAL = Duration.ofMillis(500);
 
-  private static final Duration TABLE_SAVE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RECORD_SAVE_INTERVAL = Duration.ofSeconds(1);
 
   private final EventLoopGroup group = Transport.createEventLoopGroup("controller", 1);
   private final ControlMethods methods = new ControlMethods();
@@ -54,8 +55,8 @@ public final class ControllerServer implements AutoCloseable {
   private final ReplicationManager replication;
   private final LoadMonitor loadMonitor;
   private final Thread loadSampler;
-  private final RoutingTableFile tableFile;
-  private final Thread tableSaver;
+  private final RecordCopy<RoutingTable> tableCopy;
+  private final Thread recordSaver;
   private final BackupService backups;
   private @Nullable Election election;
 
@@ -69,10 +70,17 @@ public final class ControllerServer implements AutoCloseable {
     loadSampler =
         new PeriodicTask(LoadMonitor.SAMPLE_INTERVAL, loadMonitor::sampleLoad)
             .startThread("load-sampler");
-    tableFile = new RoutingTableFile(config.getNodeDirectory(nodeName));
-    tableSaver = new PeriodicTask(TABLE_SAVE_INTERVAL, this::saveTable).startThread("table-saver");
+    // A table that was created from the configuration lacks the IDs of added or removed shards.
+    tableCopy =
+        new RecordCopy<>(
+            config.getNodeDirectory(nodeName),
+            "routing-table.json",
+            RoutingTable.class,
+            (saved, stored) -> saved.nextShardId() > stored.nextShardId() ? saved : stored);
     replication = new ReplicationManager(config, store, client);
     backups = new BackupService(config, configFile, nodeName, store, state);
+    recordSaver =
+        new PeriodicTask(RECORD_SAVE_INTERVAL, this::saveRecords).startThread("record-saver");
   }
 
   public static ControllerServer start(ClusterConfig config, Path configFile, String nodeName) {
@@ -89,8 +97,8 @@ public final class ControllerServer implements AutoCloseable {
   @Override
   public void close() {
     loadSampler.interrupt();
-    tableSaver.interrupt();
-    saveTable();
+    recordSaver.interrupt();
+    saveRecords();
     Transport.stopEventLoopGroup(group);
     if (election != null) {
       election.close();
@@ -119,8 +127,9 @@ public final class ControllerServer implements AutoCloseable {
         () -> state.getCachedTable().filter(ClusterState::isFounded).isPresent());
   }
 
-  private void saveTable() {
-    state.getCachedTable().ifPresent(tableFile::saveTable);
+  private void saveRecords() {
+    state.getCachedTable().filter(ClusterState::isFounded).ifPresent(tableCopy::saveValue);
+    backups.saveRecords();
   }
 
   private Thread startJob(String name, Duration interval, Runnable step) {
@@ -129,7 +138,7 @@ public final class ControllerServer implements AutoCloseable {
 
   /** Runs the leader's tasks until this thread is interrupted. */
   private void runAsLeader(String nodeName) throws InterruptedException {
-    RestoredState.createRecords(config, nodeName, state, tableFile);
+    RestoredState.createRecords(config, nodeName, state, tableCopy);
     var agents = new AgentClient(client);
     var lifecycle = new ShardLifecycle(config, state, agents, client);
     var scheduler = new MoveScheduler(config, state, agents, loadMonitor);

@@ -1,8 +1,10 @@
 package io.kiloshard.metadata;
 
 import io.kiloshard.core.json.Json;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -31,6 +33,17 @@ public record RelatedArchives(
 
   public static RelatedArchives readRecord(MetadataStore store) {
     return store.readRecord(RECORD_PATH, RelatedArchives.class).map(Versioned::value).orElse(NONE);
+  }
+
+  public static void watchRecord(MetadataStore store, Consumer<RelatedArchives> listener) {
+    store.watchRecord(RECORD_PATH, RelatedArchives.class, listener);
+  }
+
+  /** Adds the directories of {@code earlier} for the clusters that this record lacks. */
+  public RelatedArchives withMissingDirectories(RelatedArchives earlier) {
+    var directories = new HashMap<>(earlier.directoriesByClusterId);
+    directories.putAll(directoriesByClusterId);
+    return new RelatedArchives(directories, claimNames);
   }
 
   public static void updateRecord(MetadataStore store, UnaryOperator<RelatedArchives> change) {

@@ -241,6 +241,12 @@ public final class Archive {
     Set<Long> oldPoints = listPoints().headSet(timeMillis);
     oldPoints.forEach(pointMillis -> removedShardIds.addAll(listShardIds(pointMillis)));
     removedShardIds.removeAll(oldest.shards().keySet());
+    // After a loss of all copies of the routing table, a later shard can have the same ID.
+    for (long pointMillis : listPoints().tailSet(timeMillis)) {
+      if (!removedShardIds.isEmpty()) {
+        removedShardIds.removeAll(listShardIds(pointMillis));
+      }
+    }
     // Only the old points name these shards, so a repeated call needs them until this has ended.
     for (int shardId : removedShardIds) {
       DurableFiles.deleteTree(getShardDirectory(shardId));

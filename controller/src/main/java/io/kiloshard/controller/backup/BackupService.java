@@ -1,6 +1,7 @@
 package io.kiloshard.controller.backup;
 
 import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.state.RecordCopy;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigException;
@@ -44,6 +45,7 @@ public final class BackupService {
   private final MetadataStore store;
   private final ClusterState clusterState;
   private final IdNumberRegistry idNumbers;
+  private final RecordCopy<BackupState> requestCopy;
   private volatile BackupState cachedState = BackupState.NONE;
   private ClusterConfig latestConfig;
 
@@ -59,6 +61,12 @@ public final class BackupService {
     this.store = store;
     this.clusterState = clusterState;
     idNumbers = new IdNumberRegistry(config, nodeName, store);
+    requestCopy =
+        new RecordCopy<>(
+            config.getNodeDirectory(nodeName),
+            "backup-request.json",
+            BackupState.class,
+            (_, stored) -> stored);
     store.watchRecord(RECORD_PATH, BackupState.class, state -> cachedState = state);
   }
 
@@ -75,6 +83,15 @@ public final class BackupService {
   public void runAsLeader() {
     try (var archiver = new ClusterArchiver(config, store, clusterState)) {
       new PeriodicTask(POLL_INTERVAL, new Schedule(archiver)::runDueRound).run();
+    }
+  }
+
+  /** Copies the records to this node's directory, from which a leader restores lost ones. */
+  public void saveRecords() {
+    idNumbers.saveRecord();
+    BackupState state = cachedState;
+    if (state.requestMillis() > 0) {
+      requestCopy.saveValue(state.withoutResults());
     }
   }
 
@@ -131,16 +148,17 @@ public final class BackupService {
     private long requestMillis;
     private long nextRoundNanos;
     private boolean isStopped = true;
-    private boolean hasStoredDirectories;
+    private boolean hasRestoredRecords;
 
     Schedule(ClusterArchiver archiver) {
       this.archiver = archiver;
     }
 
     void runDueRound() throws IOException, InterruptedException {
-      if (!hasStoredDirectories) {
-        idNumbers.storeInheritedDirectories();
-        hasStoredDirectories = true;
+      if (!hasRestoredRecords) {
+        idNumbers.restoreRecord();
+        requestCopy.readValue().ifPresent(saved -> store.createRecord(RECORD_PATH, saved));
+        hasRestoredRecords = true;
       }
       BackupState request = cachedState;
       if (request.requestMillis() != requestMillis) {

@@ -38,6 +38,10 @@ public record BackupState(
         null);
   }
 
+  BackupState withoutResults() {
+    return new BackupState(formatVersion, directory, requestMillis, 0, 0, null);
+  }
+
   BackupState withPoint(RestorePoint point) {
     long oldestBaseMillis =
         point.shards().values().stream()

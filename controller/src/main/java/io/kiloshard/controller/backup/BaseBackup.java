@@ -16,9 +16,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of pg_basebackup, in the background. Its files count only after {@link #publish}. */
 final class BaseBackup {
+  private static final Logger LOG = LoggerFactory.getLogger(BaseBackup.class);
   private static final String PARTIAL_PREFIX = "partial-";
 
   /** Limits the load on the archive's disk and on hosts with many shards. */
@@ -79,7 +82,17 @@ final class BaseBackup {
       }
       result.complete(null);
     } catch (IOException | UncheckedIOException | InterruptedException e) {
+      deletePartialFiles();
       result.completeExceptionally(e);
+    }
+  }
+
+  /** They can include the {@link Replication#SECRET_FILES}. */
+  private void deletePartialFiles() {
+    try {
+      DurableFiles.deleteTree(directory);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot delete {}: {}", directory, e.toString());
     }
   }
 
@@ -95,7 +108,7 @@ final class BaseBackup {
           throw new IOException(message.join());
         }
       } finally {
-        process.destroy();
+        process.destroyForcibly().onExit().join();
       }
     }
   }

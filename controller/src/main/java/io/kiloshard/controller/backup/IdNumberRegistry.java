@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.controller.state.RecordCopy;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ServerNumbers;
 import io.kiloshard.core.error.SqlException;
@@ -17,22 +18,45 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Maintains the {@link IdNumberClaims} of a running cluster, on the controller {@code nodeName}.
- */
-record IdNumberRegistry(ClusterConfig config, String nodeName, MetadataStore store) {
+/** Maintains the {@link IdNumberClaims} of a running cluster. Thread-safe. */
+final class IdNumberRegistry {
+  static final String COPY_FILE_NAME = "related-archives.json";
+
   private static final Logger LOG = LoggerFactory.getLogger(IdNumberRegistry.class);
 
-  /** Copies the archive directories that a restore has left in this node's directory. */
-  void storeInheritedDirectories() throws IOException {
-    Map<String, String> inherited = RestoredState.readArchiveDirectories(config, nodeName);
-    RelatedArchives.updateRecord(
-        store,
-        stored -> {
-          var directories = new HashMap<>(inherited);
-          directories.putAll(stored.directoriesByClusterId());
-          return new RelatedArchives(directories, stored.claimNames());
-        });
+  private final ClusterConfig config;
+  private final String nodeName;
+  private final MetadataStore store;
+  private final RecordCopy<RelatedArchives> recordCopy;
+  private volatile Optional<RelatedArchives> cachedRecord = Optional.empty();
+
+  IdNumberRegistry(ClusterConfig config, String nodeName, MetadataStore store) {
+    this.config = config;
+    this.nodeName = nodeName;
+    this.store = store;
+    recordCopy =
+        new RecordCopy<>(
+            config.getNodeDirectory(nodeName),
+            COPY_FILE_NAME,
+            RelatedArchives.class,
+            (saved, stored) -> stored.withMissingDirectories(saved));
+    RelatedArchives.watchRecord(store, stored -> cachedRecord = Optional.of(stored));
+  }
+
+  void saveRecord() {
+    cachedRecord.ifPresent(recordCopy::saveValue);
+  }
+
+  /**
+   * Adds the directories of this node's copy, which a restore or {@link #saveRecord} has written.
+   */
+  void restoreRecord() {
+    recordCopy
+        .readValue()
+        .ifPresent(
+            saved ->
+                RelatedArchives.updateRecord(
+                    store, stored -> stored.withMissingDirectories(saved)));
   }
 
   /** Makes {@code archive} the current one, with the claims of its predecessor. */
@@ -55,7 +79,7 @@ record IdNumberRegistry(ClusterConfig config, String nodeName, MetadataStore sto
 
   /** Records {@code serverNumber} for a new ID server, or throws if another cluster may use it. */
   Empty claimNumber(int serverNumber) throws IOException {
-    storeInheritedDirectories();
+    restoreRecord();
     IdNumberClaims claims =
         IdNumberClaims.findInDirectories(
             RelatedArchives.readRecord(store).directoriesByClusterId());

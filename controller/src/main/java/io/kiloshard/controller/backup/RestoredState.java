@@ -2,7 +2,7 @@ package io.kiloshard.controller.backup;
 
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
-import io.kiloshard.controller.state.RoutingTableFile;
+import io.kiloshard.controller.state.RecordCopy;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.file.DurableFiles;
@@ -16,14 +16,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /** The first routing table and move plan of a restored cluster, in each controller's directory. */
 public final class RestoredState {
   private static final String FILE_NAME = "restore-point.json";
-  private static final String ARCHIVES_FILE_NAME = "related-archives.json";
 
   private RestoredState() {}
 
@@ -37,16 +35,8 @@ public final class RestoredState {
   public static void writeArchiveDirectories(
       ClusterConfig config, String nodeName, IdNumberClaims claims) throws IOException {
     DurableFiles.writeAtomically(
-        config.getNodeDirectory(nodeName).resolve(ARCHIVES_FILE_NAME),
+        config.getNodeDirectory(nodeName).resolve(IdNumberRegistry.COPY_FILE_NAME),
         Json.encode(new RelatedArchives(claims.directoriesByClusterId(), Set.of())));
-  }
-
-  static Map<String, String> readArchiveDirectories(ClusterConfig config, String nodeName)
-      throws IOException {
-    Path file = config.getNodeDirectory(nodeName).resolve(ARCHIVES_FILE_NAME);
-    return Files.exists(file)
-        ? Json.decode(Files.readAllBytes(file), RelatedArchives.class).directoriesByClusterId()
-        : Map.of();
   }
 
   public static boolean exists(ClusterConfig config, String nodeName) {
@@ -54,12 +44,15 @@ public final class RestoredState {
   }
 
   /**
-   * Creates the records unless ZooKeeper has them: from {@code tableFile} after a loss of its data,
+   * Creates the records unless ZooKeeper has them: from {@code tableCopy} after a loss of its data,
    * and otherwise for a new or restored cluster.
    */
   public static void createRecords(
-      ClusterConfig config, String nodeName, ClusterState state, RoutingTableFile tableFile) {
-    Optional<RoutingTable> saved = tableFile.readTable();
+      ClusterConfig config,
+      String nodeName,
+      ClusterState state,
+      RecordCopy<RoutingTable> tableCopy) {
+    Optional<RoutingTable> saved = tableCopy.readValue();
     if (saved.isPresent() || !exists(config, nodeName) || state.getCachedTable().isPresent()) {
       state.createRecords(
           addConfiguredNodes(config, saved.orElseGet(config::createInitialRoutingTable)),

@@ -3,13 +3,18 @@ package io.kiloshard.controller.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.core.testing.TestConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,5 +35,32 @@ class ArchiveTest {
 
       assertThat(Archive.open(archive).readConfig().nodes()).isEqualTo(config.nodes());
     }
+  }
+
+  @Test
+  void pruningKeepsAShardWithTheIdOfARemovedOne(@TempDir Path directory) throws IOException {
+    Files.createDirectories(directory.resolve("points"));
+    Files.createFile(directory.resolve("cluster.json"));
+    Archive archive = Archive.open(directory);
+    archive.writePoint(createPoint(1, Map.of(7, createPosition(1))));
+    archive.writePoint(createPoint(2, Map.of()));
+    archive.writePoint(createPoint(3, Map.of(7, createPosition(3))));
+    Path chainDirectory = Files.createDirectories(archive.getChain(7, 3).directory());
+
+    archive.deleteBefore(2);
+
+    assertThat(chainDirectory).exists();
+    assertThat(archive.listPoints()).containsExactly(2L, 3L);
+  }
+
+  private static RestorePoint createPoint(
+      long timeMillis, Map<Integer, RestorePoint.Position> positions) {
+    RoutingTable table =
+        RoutingTable.createInitial(List.of(ShardInfo.createInitial(0, "shard-0", "", List.of())));
+    return new RestorePoint(1, "point", timeMillis, table, MovePlan.EMPTY, 0, positions);
+  }
+
+  private static RestorePoint.Position createPosition(long chainMillis) {
+    return new RestorePoint.Position(chainMillis, chainMillis, 0, "", 0, 0);
   }
 }

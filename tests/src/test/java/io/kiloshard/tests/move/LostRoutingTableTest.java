@@ -2,6 +2,7 @@ package io.kiloshard.tests.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,7 +38,7 @@ class LostRoutingTableTest {
   }
 
   @Test
-  void controllerRestoresTheTableAfterShardsWereAddedAndRemoved() throws Exception {
+  void controllerRestoresTheTableAndTheBackupRequest(@TempDir Path archive) throws Exception {
     try (TestCluster cluster =
         TestCluster.builder().withShards(2).withAgents(1).withProxies(1).start()) {
       try (Connection connection = cluster.openConnection()) {
@@ -47,13 +49,18 @@ class LostRoutingTableTest {
       }
       cluster.runCommand("shard", "add");
       cluster.runCommand("shard", "remove", "shard-0");
+      cluster.runCommand("backup", "create", "--to=" + archive);
       deleteDisks(cluster, Role.METADATA);
+      long lastPointMillis = Archive.open(archive).listPoints().last();
       cluster.runCommand("up");
 
       try (Connection connection = cluster.openConnection()) {
         assertThat(Sql.executeUpdate(connection, "DELETE FROM items")).isEqualTo(100);
         Sql.executeSql(connection, "DROP TABLE items");
       }
+      Polling.waitUntil(
+          "archiving continues",
+          () -> cluster.getStatus().at("/backup/last_point_millis").asLong() > lastPointMillis);
     }
   }
 
