@@ -55,7 +55,7 @@ Neither a write nor a read of the transaction's own rows can import a snapshot. 
 | Case | Fix |
 |---|---|
 | The steps take over 250 ms | `AnchoredReads` holds no commit between steps. The first step on a table that had commits in an earlier attempt takes a cut, which is exported if that step can read it. Each step that cannot use the cut must have had no commit on its rows since the attempt began |
-| An UPDATE or DELETE among those steps has had such a commit | `TargetRowCheck` compares the row versions that it selects in the exported cut and after the write. Its rows stay locked, so equal sets show that it changed exactly the cut's rows |
+| An UPDATE or DELETE among those steps has had such a commit | `TargetRowCheck` compares the primary keys, or else the row versions, that it selects in the exported cut and after the write. Its rows stay locked, so equal sets show that it changed exactly the cut's rows |
 | Both fail | The cut holds commits for the whole statement, as it does against a partly visible transaction. A statement of over 5 s tries the other two again, and ends with `40001` |
 | A single step takes its snapshot after the agent's 250 ms, as behind a table lock | The agent reports the commits that it has let pass, and the proxy repeats the step |
 | An attempt gave up its cut to wait for a row | Its later steps are checked like any other |
@@ -66,7 +66,10 @@ Neither a write nor a read of the transaction's own rows can import a snapshot. 
 **Cost.** Such a statement runs up to five times instead of twice. If commits keep changing the rows of two of its steps, the writers of its tables wait for one attempt, for up to 5 s. Beyond that it gets `40001` where it had an unchecked result.
 A row check scans the write's rows twice more.
 
-**Rejected.** Holding commits at once, which would stop all orders for `UPDATE totals SET n = (SELECT count(*) FROM orders)`. Comparing row counts instead of versions, which an insert and a delete keep equal.
+**Regression.** The row check first compared row versions. A model tester's rollup of over 5 s then got `40001` beside updates of its target rows, which PostgreSQL follows (`WriteStepIsolationTest.writeAfterAVerySlowReadEndsWhileItsRowsChange`).
+By its key, a row that is deleted and inserted again during the read counts as updated, so the write changes it where PostgreSQL skips it.
+
+**Rejected.** Holding commits at once, which would stop all orders for `UPDATE totals SET n = (SELECT count(*) FROM orders)`. Comparing row counts instead, which an insert and a delete keep equal.
 
 ## Limit
 

@@ -55,6 +55,9 @@ final class LimitedLock {
   /** The index of each candidate in the snapshot that the result must agree with. */
   private final Map<ByteBuffer, Integer> candidateIndexes = new HashMap<>();
 
+  /** Set while an OFFSET may skip other rows than in the candidates' order. */
+  private boolean needsOrderCheck;
+
   private int keyCount;
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
@@ -83,6 +86,7 @@ final class LimitedLock {
       boolean skipsLockedRows,
       boolean hasImmutableKeys,
       boolean isSorted,
+      boolean hasOffset,
       LongFunction<CompletableFuture<RowBatch>> candidateReader,
       LongFunction<CompletableFuture<RowBatch>> unvalidatedReader,
       Function<RowBatch, CompletableFuture<List<Result>>> rowLocker,
@@ -95,6 +99,7 @@ final class LimitedLock {
     this.skipsLockedRows = skipsLockedRows;
     this.hasImmutableKeys = hasImmutableKeys;
     this.isSorted = isSorted;
+    needsOrderCheck = hasOffset && isSorted && !hasImmutableKeys && !skipsLockedRows;
     missingCount = rowCount;
     prefixLength = Math.min(rowCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
   }
@@ -106,11 +111,13 @@ final class LimitedLock {
 
   private void runNextRound() {
     boolean needsRead = pendingCandidates.rowCount() == 0;
-    if (missingCount <= 0 || (needsRead && !mayHaveMoreCandidates)) {
+    boolean isComplete = missingCount <= 0 || (needsRead && !mayHaveMoreCandidates);
+    if (isComplete && !needsOrderCheck) {
       completion.complete(sortResults());
       return;
     }
-    Futures.callSafely(needsRead ? this::readCandidates : this::lockCandidates)
+    Futures.callSafely(
+            isComplete ? this::checkOrder : needsRead ? this::readCandidates : this::lockCandidates)
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
@@ -122,11 +129,12 @@ final class LimitedLock {
   }
 
   /**
-   * As in PostgreSQL, a row whose sort key changes during the wait keeps its position. If some
-   * position is unknown, the results stay separate, and are merged by their current sort keys.
+   * As in PostgreSQL, a row whose sort key changes during the wait keeps its position. A key that
+   * can change does not identify a position, so those results stay separate, and are merged by
+   * their current sort keys.
    */
   private List<Result> sortResults() {
-    if (candidateIndexes.isEmpty() || lockedResults.isEmpty()) {
+    if (!hasImmutableKeys || candidateIndexes.isEmpty() || lockedResults.isEmpty()) {
       return lockedResults;
     }
     var rows = new TreeMap<Integer, List<ByteBuffer>>();
@@ -143,6 +151,31 @@ final class LimitedLock {
     }
     return List.of(
         Result.ofRows(encodeCandidates(rows.values().stream().flatMap(List::stream).toList())));
+  }
+
+  /** Continues with a later snapshot if the locked rows are no longer in their first order. */
+  private CompletableFuture<Void> checkOrder() {
+    needsOrderCheck = false;
+    if (lockedKeys.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    return unvalidatedReader
+        .apply(prefixLength)
+        .thenCompose(
+            rows -> {
+              List<Integer> indexes =
+                  listCandidates(rows).stream()
+                      .filter(lockedKeys::contains)
+                      .map(key -> candidateIndexes.getOrDefault(key, -1))
+                      .toList();
+              if (indexes.size() == lockedKeys.size()
+                  && !indexes.contains(-1)
+                  && indexes.equals(indexes.stream().sorted().toList())) {
+                return CompletableFuture.allOf();
+              }
+              listCandidates(pendingCandidates).forEach(seenCandidates::remove);
+              return readCandidates();
+            });
   }
 
   /** Returns the candidate of each locked row. */
@@ -188,7 +221,7 @@ final class LimitedLock {
                   .forEach(lockedResults::add);
               missingCount -= lockedCount;
               mayHaveMoreCandidates |= lockedCount < count && skipsLockedRows;
-              if (missingCount <= 0 || skipsLockedRows) {
+              if (missingCount <= 0 && !needsOrderCheck || skipsLockedRows) {
                 return CompletableFuture.allOf();
               }
               List<ByteBuffer> missingKeys = recordLockedKeys(candidates, results);
@@ -241,7 +274,6 @@ final class LimitedLock {
                     if (!keepsSnapshot) {
                       return readCandidates();
                     }
-                    inheritIndexes(newKeys, missingKeys);
                     List<ByteBuffer> next = Stream.concat(newKeys.stream(), kept.stream()).toList();
                     seenCandidates.addAll(next);
                     pendingCandidates = encodeCandidates(next);
@@ -276,21 +308,6 @@ final class LimitedLock {
     return found.subList(0, knownCount).stream()
         .filter(key -> !seenCandidates.contains(key) && buckets.contains(getBucket(key)))
         .toList();
-  }
-
-  /** Gives each new key the position of a missing candidate of its bucket. */
-  private void inheritIndexes(List<ByteBuffer> newKeys, List<ByteBuffer> missingKeys) {
-    var formerKeys = new ArrayList<>(missingKeys);
-    for (ByteBuffer key : newKeys) {
-      formerKeys.stream()
-          .filter(former -> getBucket(former) == getBucket(key))
-          .findFirst()
-          .ifPresent(
-              former -> {
-                formerKeys.remove(former);
-                candidateIndexes.compute(key, (_, _) -> candidateIndexes.get(former));
-              });
-    }
   }
 
   private static int getBucket(ByteBuffer candidate) {

@@ -50,6 +50,7 @@ record LockRowsOperator(
                     skipsLockedRows,
                     hasImmutableKeys,
                     candidates.node().input() instanceof MergeSortNode,
+                    rows.offset() > 0,
                     count -> readCandidates(results, results.getContext(), count),
                     count ->
                         readCandidates(

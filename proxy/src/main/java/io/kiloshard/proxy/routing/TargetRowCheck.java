@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Accepts an UPDATE or DELETE that follows commits on its table, if it has changed the rows that it
  * selects in an exported cut. Its rows stay locked, so other transactions still see them match. If
- * they see the same matching versions as the cut, the write has found exactly those.
+ * they see the same rows match as in the cut, the write has found no other, and has changed their
+ * newest versions, as PostgreSQL does.
  */
 final class TargetRowCheck {
   private final SessionGateway session;

@@ -34,17 +34,20 @@ public final class LockQueries {
   }
 
   /**
-   * Renders a query that locks nothing, and returns a checksum of the row versions that {@code
-   * write} selects. Returns null where {@link #formatQuery(String, Modification)} does.
+   * Renders a query that locks nothing, and returns a checksum of {@code columnNames} in the rows
+   * that {@code write} selects. Returns null where {@link #formatQuery(String, Modification)} does.
    */
-  public static @Nullable String formatChecksumQuery(String sql, Modification write) {
+  public static @Nullable String formatChecksumQuery(
+      String sql, Modification write, List<String> columnNames) {
     if (formatQuery(sql, write) == null) {
       return null;
     }
-    return ("SELECT pg_catalog.sum(pg_catalog.hashtextextended("
-            + "ROW(%1$s.tableoid, %1$s.ctid, %1$s.xmin)::pg_catalog.text, 0)) FROM %2$s WHERE (%3$s)")
+    String qualifier = SqlText.quoteIdentifier(write.table().getVisibleName()) + '.';
+    return "SELECT pg_catalog.sum(pg_catalog.hashtextextended(ROW(%s)::pg_catalog.text, 0)) FROM %s WHERE (%s)"
         .formatted(
-            SqlText.quoteIdentifier(write.table().getVisibleName()),
+            columnNames.stream()
+                .map(name -> qualifier + SqlText.quoteIdentifier(name))
+                .collect(joining(", ")),
             formatFrom(sql, write),
             formatCondition(sql, write));
   }

@@ -3,6 +3,7 @@ package io.kiloshard.sql.plan;
 import static java.util.stream.Collectors.toSet;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -47,9 +48,25 @@ public final class LockCalls {
         catalog,
         sql ->
             Parser.parseStatement(sql) instanceof Modification write
-                ? LockQueries.formatChecksumQuery(sql, write)
+                ? LockQueries.formatChecksumQuery(
+                    sql, write, listIdentityColumns(write, call.statement().effects(), catalog))
                 : null,
         ShardStatement.Access.READ);
+  }
+
+  /** A primary key identifies a row across updates. Without one, only a row version is known. */
+  private static List<String> listIdentityColumns(
+      Modification write, Effects effects, Catalog catalog) {
+    List<Table> targets =
+        catalog.tables().stream()
+            .filter(
+                table ->
+                    effects.mayWrite(table.name())
+                        && table.name().name().equals(write.table().names().getLast()))
+            .toList();
+    return targets.size() == 1 && targets.getFirst().findPrimaryKey().isPresent()
+        ? targets.getFirst().findPrimaryKey().orElseThrow().getColumnNames()
+        : List.of("tableoid", "ctid", "xmin");
   }
 
   /** Returns the read of xmax for each row of the query {@code call}, or null if there is none. */

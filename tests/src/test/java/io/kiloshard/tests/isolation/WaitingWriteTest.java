@@ -733,12 +733,15 @@ class WaitingWriteTest {
     query.get();
   }
 
-  /** The holder moves the first row to the end. */
-  @Test
-  void limitedLockAppliesItsOffsetInTheOrderOfItsSnapshot() throws Exception {
+  /** The holder moves the first row to the end. A key that can change leads to a later snapshot. */
+  @ParameterizedTest
+  @CsvSource({"id, 2", "'id, line', 3"})
+  void limitedLockAppliesItsOffsetInTheOrderOfItsSnapshot(String key, int expectedPriority)
+      throws Exception {
     executeSql(
         holder,
-        "CREATE TABLE jobs (id int PRIMARY KEY, priority int) WITH (shard_key = 'id')",
+        "CREATE TABLE jobs (id int, priority int, line int DEFAULT 1, PRIMARY KEY (%s)) WITH (shard_key = 'id')"
+            .formatted(key),
         "INSERT INTO jobs VALUES (%d, 1), (%d, 2), (%d, 3)"
             .formatted(bank.getKey(0), bank.getKey(1), bank.getKey(2)),
         "BEGIN",
@@ -750,7 +753,37 @@ class WaitingWriteTest {
                         queryLong(
                             connection,
                             "SELECT priority FROM jobs ORDER BY priority LIMIT 1 OFFSET 1 FOR UPDATE"))
-                    .isEqualTo(2));
+                    .isEqualTo(expectedPriority));
+    executeSql(holder, "COMMIT");
+    query.get();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      DELETE FROM jobs WHERE line = 1; UPDATE jobs SET line = 9 WHERE line = 3 | LIMIT 3          | 2 3 4
+      DELETE FROM jobs WHERE line = 1; UPDATE jobs SET line = 1 WHERE line = 3 | LIMIT 2 OFFSET 1 | 3 4
+      UPDATE jobs SET line = -line; UPDATE jobs SET line = 6 + line            | LIMIT 5          | 1 2 3 4 5
+      """)
+  void limitedLockSortsRowsWhoseKeysChange(String writes, String range, String expectedPriorities)
+      throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int, line int, priority int, PRIMARY KEY (id, line)) WITH (shard_key = 'id')",
+        "INSERT INTO jobs SELECT %d, n, n FROM generate_series(1, 5) n".formatted(bank.getKey(0)),
+        "BEGIN",
+        writes);
+    Future<?> query =
+        startWaiter(
+            connection ->
+                assertThat(
+                        queryRows(
+                            connection,
+                            "SELECT priority FROM jobs ORDER BY priority " + range + " FOR UPDATE"))
+                    .map(List::getFirst)
+                    .containsExactly(expectedPriorities.split(" ")));
     executeSql(holder, "COMMIT");
     query.get();
   }

@@ -259,19 +259,46 @@ class WriteStepIsolationTest {
         });
   }
 
-  /** The first step lasts longer than a cut can hold commits. */
+  @Test
+  void writeAfterAVerySlowReadEndsWhileItsRowsChange() throws Exception {
+    updateAfterAVerySlowRead(
+        connection -> {
+          executeSql(connection, Bank.formatUpdate("accounts", bank.drawKey(), 0));
+          Thread.sleep(10);
+        },
+        60);
+    try (Connection connection = bank.openConnection(0)) {
+      assertThat(
+              queryRows(connection, "SELECT min(visits), max(visits), sum(balance) FROM accounts"))
+          .containsExactly(List.of("1", "1", "0"));
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-slow-read-before-write-never-ends.md",
       withExceptions = SQLException.class)
-  void writeAfterAVerySlowReadEndsWhileItsRowsChange() throws Exception {
+  void writeAfterAVerySlowReadEndsBesideInsertsThatItSelects() throws Exception {
+    var lastKey = new AtomicLong(100_000);
+    updateAfterAVerySlowRead(
+        connection -> {
+          executeSql(
+              connection,
+              "INSERT INTO accounts VALUES (%d, 0)".formatted(lastKey.incrementAndGet()));
+          Thread.sleep(10);
+        },
+        14);
+  }
+
+  /** The first step lasts longer than a cut can hold commits. */
+  private void updateAfterAVerySlowRead(Bank.Task writer, int timeoutSeconds) throws Exception {
     bank.runBeside(
-        bank::transferBetweenAccounts,
+        writer,
         1,
         connection ->
             executeSql(
                 connection,
-                "SET statement_timeout = '14s'",
+                "SET statement_timeout = '" + timeoutSeconds + "s'",
                 "UPDATE accounts SET visits = (SELECT count(pg_sleep(5.2)) FROM accounts WHERE id = %d)"
                     .formatted(bank.getKey(0))));
   }
