@@ -128,7 +128,7 @@ final class StatementRetry<T> {
     if (widenedCutCount > 1 && !plan.writes() && ownTables.isEmpty()) {
       // Each attempt finds one more table, and an exported cut holds commits for only a round trip.
       plan = plan.withTables(TableSet.ALL);
-    } else if (plan.tables().equals(TableSet.ALL)) {
+    } else if (widenedCutCount > 1 && plan.tables().equals(TableSet.ALL)) {
       plan = plan.withTables(reads.getTables());
     }
     boolean hasNewBusyTable = !busyTables.containsAll(reads.conflictTables);
