@@ -447,6 +447,22 @@ class ImportSafetyTest {
   }
 
   @Test
+  void grantsNoCallThatTheSourceDenies() throws Exception {
+    executeSql(
+        source,
+        """
+        CREATE AGGREGATE count_rows(*) (sfunc = int8inc, stype = int8, initcond = 0);
+        REVOKE ALL ON FUNCTION count_rows FROM PUBLIC
+        """);
+    runImport("start");
+    runImport("cutover");
+
+    try (Connection stranger = openUserConnection("stranger")) {
+      assertSqlState("42501", stranger, "SELECT count_rows(*)");
+    }
+  }
+
+  @Test
   void checkNamesADefinerThatWouldGainPrivileges() throws Exception {
     executeSql(
         source,
