@@ -56,14 +56,14 @@ Neither a write nor a read of the transaction's own rows can import a snapshot. 
 |---|---|
 | The steps take over 250 ms | `AnchoredReads` holds no commit between steps. The first step on a table that had commits in an earlier attempt takes a cut, which is exported if that step can read it. Each step that cannot use the cut must have had no commit on its rows since the attempt began |
 | An UPDATE or DELETE among those steps has had such a commit | `TargetRowCheck` compares the primary keys, or else the row versions, that it selects in the exported cut and after the write. Its rows stay locked, so equal sets show that it changed exactly the cut's rows |
-| Both fail | The cut holds commits for the whole statement, as it does against a partly visible transaction. A statement of over 5 s tries the other two again, and ends with `40001` |
+| Both fail | The cut holds commits for the whole statement, as it does against a partly visible transaction. A statement of over 5 s runs without the order check instead |
 | A single step takes its snapshot after the agent's 250 ms, as behind a table lock | The agent reports the commits that it has let pass, and the proxy repeats the step |
 | An attempt gave up its cut to wait for a row | Its later steps are checked like any other |
 
 **Tests.** In `InterleavingTest`: `slowStatementAfterAWriteSeesNoLaterCommitWithoutTheEarlierOne`, `slowReadOfAWrittenTableSeesNoLaterCommitWithoutTheEarlierOne` and `repeatedWriteBehindATableLockSeesCommitsInOrder`.
 `WriteStepIsolationTest.slowStatementSeesSteadyCommitsInOrder` reaches the hold.
 
-**Cost.** Such a statement runs up to five times instead of twice. If commits keep changing the rows of two of its steps, the writers of its tables wait for one attempt, for up to 5 s. Beyond that it gets `40001` where it had an unchecked result.
+**Cost.** Such a statement runs up to five times instead of twice. If commits keep changing the rows of two of its steps, the writers of its tables wait for one attempt, for up to 5 s.
 A row check scans the write's rows twice more.
 
 **Regression.** The row check first compared row versions. A model tester's rollup of over 5 s then got `40001` beside updates of its target rows, which PostgreSQL follows (`WriteStepIsolationTest.writeAfterAVerySlowReadEndsWhileItsRowsChange`).
@@ -71,6 +71,10 @@ By its key, a row that is deleted and inserted again during the read counts as u
 
 **Rejected.** Holding commits at once, which would stop all orders for `UPDATE totals SET n = (SELECT count(*) FROM orders)`. Comparing row counts instead, which an insert and a delete keep equal.
 
-## Limit
+## Limits
+
+A statement of over 5 s can still see a later commit alone, if commits keep changing the rows that one step reads, and also which rows another step selects, or that step cannot have a row check.
+Returning `40001` there was tried, and undone: it failed a rollup beside steady INSERTs after 13 executions. An exact write would have to be restricted to the keys that the cut selects, which means passing them all through the proxy.
+`WriteStepIsolationTest.verySlowStatementSeesSteadyCommitsInOrder` is expected to fail.
 
 Two commits that overlap in time have no order, so two readers can each see a different one alone. REPEATABLE READ has the same limit.

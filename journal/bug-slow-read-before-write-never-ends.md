@@ -10,5 +10,5 @@
 
 **Test.** `InterleavingTest.writeAfterASlowReadOfItsOwnTableEndsBesideSteadyInserts`.
 
-**Still open.** The statement gets `40001` if rows begin or cease to match its condition in every attempt, or if that write also reads another table or calls a volatile or user's function. So does a query with two steps on busy tables that its transaction has written.
+**Still open.** The statement gets `40001` if rows begin or cease to match its condition in every attempt, or if that write also reads another table or calls a volatile or user's function. So does a query with two steps on a busy table that its transaction has written.
 REPEATABLE READ, or a separate statement for the read, avoids it. `WriteStepIsolationTest.writeAfterAVerySlowReadEndsBesideInsertsThatItSelects` is expected to fail.

@@ -226,6 +226,6 @@ public final class AgentPageReader {
             ? earlier.precedesStart(page.commitAgeNanos())
             : !spansShards
                 || ReadScope.precedesStart(page.commitAgeNanos(), System.nanoTime() - startNanos);
-    return isOrdered || !validator.canRepeatAttempt();
+    return isOrdered || !validator.checksOrder || !validator.canRepeatAttempt();
   }
 }

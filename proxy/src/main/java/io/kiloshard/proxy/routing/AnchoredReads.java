@@ -109,6 +109,10 @@ final class AnchoredReads {
                 read.shardId(), first.buckets().union(read.buckets()), read.effects()));
   }
 
+  boolean hasExportedCut() {
+    return !exportedTables.isEmpty();
+  }
+
   void releaseCut() {
     if (exportedCut != null) {
       exportedCut.thenAccept(Cut::release);

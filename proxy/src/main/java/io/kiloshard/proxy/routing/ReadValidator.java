@@ -177,6 +177,9 @@ final class ReadValidator {
   /** Set for an attempt that is too slow for a cut that holds commits between its rounds. */
   private @Nullable AnchoredReads anchoredReads;
 
+  /** Cleared for an attempt that is too slow to hold commits, once its anchors have failed. */
+  boolean checksOrder = true;
+
   /** Set after a deadlock. The {@link WriteLocks} are taken on one shard after another. */
   boolean locksRowsFirst;
 
@@ -203,6 +206,10 @@ final class ReadValidator {
   void anchorReads(TableSet busyTables, boolean alwaysExportsCut) {
     anchoredReads =
         new AnchoredReads(session, busyTables, requireNonNull(plan).tables(), alwaysExportsCut);
+  }
+
+  boolean hasExportedAnchor() {
+    return anchoredReads != null && anchoredReads.hasExportedCut();
   }
 
   boolean isAnchored() {
@@ -430,6 +437,7 @@ final class ReadValidator {
     CommitOrderCheck check = (round.ownValidator == null ? this : round.ownValidator).order;
     boolean isExempt =
         round.scope == null
+            || !checksOrder
             || !canRepeatAttempt()
             || round.ownValidator == null
                 && roundCount == 1
@@ -748,7 +756,7 @@ final class ReadValidator {
 
   private void startCut(Round round, ShardStatement statement) {
     Transaction transaction = round.transaction;
-    if (plan == null && (transaction == null || !transaction.hasWritten())) {
+    if (plan == null && checksOrder && (transaction == null || !transaction.hasWritten())) {
       plan = CutHints.of(client).findPlan(statement);
     }
     ReadPlan current = plan;

@@ -40,6 +40,7 @@ final class StatementRetry<T> {
   private boolean isAnchored;
   private boolean hasAnchorFailed;
   private boolean alwaysExportsCut;
+  private boolean checksOrder = true;
   private boolean mayNeedCutOnlyForOrder;
   private @Nullable ReadValidator previousReads;
 
@@ -64,6 +65,8 @@ final class StatementRetry<T> {
     }
     previousReads = statement.reads;
     statement.reads.enableRepetition();
+    statement.reads.checksOrder = checksOrder;
+    checksOrder = true;
     statement.reads.locksRowsFirst = deadlockCount > 0;
     if (isAnchored) {
       statement.reads.anchorReads(
@@ -122,8 +125,11 @@ final class StatementRetry<T> {
                     : runAttempt(plan));
   }
 
-  /** Also decides whether the next attempt {@link #isAnchored}. */
-  private ReadPlan choosePlan(ReadValidator reads) {
+  /**
+   * Also decides whether the next attempt {@link #isAnchored}. Returns null if it should read the
+   * current state, and only see transactions whole.
+   */
+  private @Nullable ReadPlan choosePlan(ReadValidator reads) {
     ReadPlan plan = reads.describeReads(ownTables);
     if (widenedCutCount > 1 && !plan.writes() && ownTables.isEmpty()) {
       // Each attempt finds one more table, and an exported cut holds commits for only a round trip.
@@ -135,8 +141,17 @@ final class StatementRetry<T> {
     busyTables = busyTables.union(reads.conflictTables);
     if (isAnchored) {
       // Two rounds that cannot share an exported snapshot have busy rows.
-      hasAnchorFailed |= !hasNewBusyTable && reads.needsTransaction;
-      alwaysExportsCut = hasAnchorFailed && !alwaysExportsCut;
+      boolean isFailure =
+          !hasNewBusyTable && reads.needsTransaction && !reads.hasTableOutsidePlan();
+      hasAnchorFailed |= isFailure;
+      if (isFailure && reads.hasExportedAnchor() && !reads.fitsMaxHold()) {
+        // No exact way remains, and every further attempt would fail beside steady writes.
+        isAnchored = false;
+        alwaysExportsCut = false;
+        checksOrder = false;
+        return null;
+      }
+      alwaysExportsCut = hasAnchorFailed;
       isAnchored = !hasAnchorFailed || !reads.fitsMaxHold();
       return plan;
     }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -86,19 +87,22 @@ public final class LockCalls {
     return LockQueries.callsVolatileFunction(input) ? null : "SELECT xmax FROM " + input;
   }
 
-  /** A name that precedes a dot qualifies a column, and any other may be a table reference. */
+  /**
+   * A name before a dot is a qualifier, and one after a parenthesis an alias. Others may be tables.
+   */
   private static boolean readsOnlyTarget(ShardStatement statement, Catalog catalog) {
-    if (statement.effects().readTables() == null || mayCallRoutine(statement.sql(), catalog)) {
+    List<TableName> readTables = statement.effects().readTables();
+    if (readTables == null || mayCallRoutine(statement.sql(), catalog)) {
       return false;
     }
-    Set<String> names =
-        catalog.tables().stream().map(table -> table.name().name()).collect(toSet());
+    Set<String> names = readTables.stream().map(TableName::name).collect(toSet());
     List<Token> tokens = Lexer.tokenize(statement.sql());
     return IntStream.range(0, tokens.size())
             .filter(
                 index ->
                     tokens.get(index).isIdentifier()
                         && names.contains(tokens.get(index).value())
+                        && (index == 0 || !tokens.get(index - 1).is(")"))
                         && (index + 1 == tokens.size() || !tokens.get(index + 1).is(".")))
             .count()
         == 1;

@@ -238,9 +238,27 @@ class WriteStepIsolationTest {
           UPDATE accounts SET visits = 1 | SELECT max(total) - count(*) FROM accounts, (SELECT count(*) AS total FROM savings WHERE SLOW) first
           """)
   void slowStatementSeesSteadyCommitsInOrder(String firstSql, String template) throws Exception {
+    checkOrderOfSteadyCommits(firstSql, template, 0.4);
+  }
+
+  /** The statement must end, although no cut can hold the inserts for its first step. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-later-commit-seen-alone.md",
+      withExceptions = AssertionError.class)
+  void verySlowStatementSeesSteadyCommitsInOrder() throws Exception {
+    checkOrderOfSteadyCommits(
+        "SELECT",
+        "WITH changed AS (UPDATE accounts SET visits = (SELECT count(*) FROM savings WHERE SLOW) RETURNING visits) SELECT max(visits) - count(*) FROM changed",
+        5.1);
+  }
+
+  private void checkOrderOfSteadyCommits(String firstSql, String template, double delaySeconds)
+      throws Exception {
     String sql =
         template.replace(
-            "SLOW", "(id <> %d OR pg_sleep(0.4) IS NOT NULL)".formatted(bank.getKey(0)));
+            "SLOW",
+            "(id <> %d OR pg_sleep(%s) IS NOT NULL)".formatted(bank.getKey(0), delaySeconds));
     var lastKey = new AtomicLong(100_000);
     bank.runBeside(
         connection -> {
