@@ -23,7 +23,8 @@ the configuration file, refused its disk under a neighbour's ID, and reported th
 **An idle host.** A second model checked the argument below, and found a part that it does not cover. ZooKeeper was told once a second, so a snapshot of any age passed if the shard had been idle since,
 and all processes crashed within a second of its next commit. `MetadataSaves` now holds a reply until ZooKeeper has a mark from the last 2 s. A busy shard never waits. The first commit after 2 s without one
 waits for a write in ZooKeeper, for at most 250 ms, and not at all while ZooKeeper is down. What remains is a snapshot from the last 2 s before the commit, or an outage of ZooKeeper.
-Waiting for it in every commit would put each agent's commit rate on one log, and stop all writes without a quorum.
+A model tester found a regression: after a loss of ZooKeeper's data every save failed, and each commit waited 45 ms for the next. A failed save now ends the waits, and the agent creates its record again
+(`runningAgentReplacesItsLostCounterRecord`). Waiting for it in every commit would put each agent's commit rate on one log, and stop all writes without a quorum.
 
 **Impossible.** Let a commit write only to its own host before the acknowledgement, let all processes crash, and let that host return from a snapshot taken
 before the commit. Every disk in the cluster then equals that of a run in which the commit was never sent, and in that run the shard must serve. No check can tell the two apart.

@@ -26,7 +26,9 @@ A restore from a copy saw what it would see if it were the only one, so two of t
 That directory is the cluster's current archive. It records its path and the inode of a subdirectory, so a copy is recognized even at the same path, and a renamed archive is not.
 A new archive takes the claims over, also from ZooKeeper if the old one is gone, and leaves its path in the old one.
 
-**Tests.** `RestoreTest`: `restoresFromReachableArchivesAndCopiesShareTheirClaims`, `restoreNeedsConfirmationWithoutTheCurrentArchive` and `newArchiveKeepsTheClaimsOfADeletedOne`.
+**Regression.** A model tester rotated an archive by renaming it, and both counted as current (35,300 equal IDs in 8 s). A later archive at the recorded path now takes precedence.
+
+**Tests.** `RestoreTest`: `renamedArchiveSharesTheClaimsOfTheNewOneAtItsPath`, `restoresFromReachableArchivesAndCopiesShareTheirClaims`, `restoreNeedsConfirmationWithoutTheCurrentArchive` and `newArchiveKeepsTheClaimsOfADeletedOne`.
 
 **Costs.** A restore from an off-site copy after the loss of the archive needs `--reuse-id-numbers`, as does one on a file system without stable inode numbers. A restore from a copy writes empty files into the current archive.
 
@@ -36,7 +38,8 @@ A model tester read that a server which is added to a restored cluster was not c
 and an original that had stopped archiving gave a restore's number to its own new server.
 
 A server without a ceiling now asks a controller, which claims the number in the current archives of the cluster and of its originals. A restore leaves their paths in each controller's directory.
-The operator can confirm a refused number with a file in the server's directory, which the restore writes for its own servers.
+The operator can confirm a refused number with a file in the server's directory, which the restore writes for its own servers. Every server also writes it with its first lease:
+without that, a model tester stopped all ID servers by deleting a stopped archive and then the metadata disks.
 
 **Tests.** `AddedIdServerTest.addedServersAvoidTheNumbersOfRelatedClusters` and `RestoreTest.addedIdServerWaitsWhileARestoreHasItsNumber`.
 

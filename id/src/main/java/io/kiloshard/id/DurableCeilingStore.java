@@ -33,15 +33,18 @@ final class DurableCeilingStore implements CeilingStore {
   }
 
   private final MetadataStore metadata;
+  private final int serverNumber;
   private final ServerNumberCheck numberCheck;
   private final String recordPath;
   private final Path dataDirectory;
   private final Path markFile;
   private boolean writeFailing;
+  private boolean isNumberConfirmed;
 
   DurableCeilingStore(
       MetadataStore metadata, int serverNumber, Path dataDirectory, ServerNumberCheck numberCheck) {
     this.metadata = metadata;
+    this.serverNumber = serverNumber;
     this.numberCheck = numberCheck;
     this.recordPath = RECORD_PREFIX + serverNumber;
     this.dataDirectory = dataDirectory;
@@ -82,11 +85,27 @@ final class DurableCeilingStore implements CeilingStore {
 
   @Override
   public boolean replaceCeiling(Ceiling ceiling, int expectedVersion) {
-    if (expectedVersion != ABSENT.version()) {
-      return metadata.replaceRecord(recordPath, ceiling, expectedVersion);
+    boolean isStored;
+    if (expectedVersion == ABSENT.version()) {
+      numberCheck.claimNumber();
+      isStored = metadata.createRecord(recordPath, ceiling);
+    } else {
+      isStored = metadata.replaceRecord(recordPath, ceiling, expectedVersion);
     }
-    numberCheck.claimNumber();
-    return metadata.createRecord(recordPath, ceiling);
+    if (isStored && !isNumberConfirmed) {
+      isNumberConfirmed = true;
+      confirmNumber();
+    }
+    return isStored;
+  }
+
+  /** A loss of the ceiling must not make a server that has had a lease count as a new one. */
+  private void confirmNumber() {
+    try {
+      ServerNumberCheck.confirmNumber(dataDirectory, serverNumber);
+    } catch (IOException e) {
+      LOG.warn("Cannot confirm the server number in {}: {}", dataDirectory, e.toString());
+    }
   }
 
   @Override

@@ -344,8 +344,15 @@ public final class CommitWitness implements AutoCloseable {
                     counter,
                     (stored, current) -> agent.findShard(shardId) != null ? current : stored));
     if (!merged.equals(metadataCounters)) {
-      store.updateRecord(
-          recordPath, StoredCounters.class, _ -> new StoredCounters(FORMAT_VERSION, merged));
+      var stored = new StoredCounters(FORMAT_VERSION, merged);
+      try {
+        store.updateRecord(recordPath, StoredCounters.class, _ -> stored);
+      } catch (MetadataException e) {
+        // ZooKeeper may have lost its data.
+        if (!store.createRecord(recordPath, stored)) {
+          throw e;
+        }
+      }
       metadataCounters = merged;
     }
   }

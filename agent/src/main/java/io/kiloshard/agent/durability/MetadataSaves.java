@@ -25,8 +25,8 @@ final class MetadataSaves {
   private volatile CountDownLatch nextSave = new CountDownLatch(1);
   private volatile Map<Integer, Long> savedMarkNanosByShardId = Map.of();
 
-  /** Whether a wait has timed out since the last successful save. */
-  private volatile boolean hasTimedOut;
+  /** Whether a wait has timed out, or a save has failed, since the last successful save. */
+  private volatile boolean isFailing;
 
   MetadataSaves(AgentContext agent) {
     this.agent = agent;
@@ -36,7 +36,7 @@ final class MetadataSaves {
   void awaitRecentCounter(int shardId) {
     Long markNanos = savedMarkNanosByShardId.get(shardId);
     if ((markNanos != null && System.nanoTime() - markNanos < MAX_MARK_AGE.toNanos())
-        || hasTimedOut
+        || isFailing
         || agent.findShard(shardId) == null
         || !agent.getMetadataStore().isConnected()) {
       return;
@@ -45,7 +45,7 @@ final class MetadataSaves {
     requests.release();
     try {
       if (!save.await(SAVE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
-        hasTimedOut = true;
+        isFailing = true;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -73,7 +73,10 @@ final class MetadataSaves {
     try {
       saveAction.run();
       savedMarkNanosByShardId = markNanosByShardId;
-      hasTimedOut = false;
+      isFailing = false;
+    } catch (RuntimeException e) {
+      isFailing = true;
+      throw e;
     } finally {
       save.countDown();
     }

@@ -65,9 +65,13 @@ public record IdNumberClaims(
     return new IdNumberClaims(archives, currentDirectories, unreachableDirectories);
   }
 
-  /** Follows the locations from a copy to its source, and from there to each successor. */
+  /**
+   * Follows the locations from a copy to its source, and from there to each successor. A renamed
+   * archive is current only if no later one has its recorded path.
+   */
   private static Optional<Archive> findCurrentArchive(String clusterId, String firstDirectory) {
     var visitedDirectories = new HashSet<String>();
+    Optional<Archive> current = Optional.empty();
     try {
       for (String directory = firstDirectory;
           directory != null && visitedDirectories.add(directory); ) {
@@ -77,14 +81,19 @@ public record IdNumberClaims(
         }
         // Commit 593509b0 has recorded no locations.
         ArchiveLocations locations = archive.readLocations().orElse(null);
-        if (locations == null || locations.inode() == archive.readInode()) {
+        if (locations == null) {
           return Optional.of(archive);
+        }
+        if (locations.inode() == archive.readInode()) {
+          current = Optional.of(archive);
+        } else if (locations.inode() == ArchiveLocations.SUPERSEDED) {
+          current = Optional.empty();
         }
         directory = locations.directoriesByClusterId().get(clusterId);
       }
-      return Optional.empty();
+      return current;
     } catch (IOException | InvalidPathException e) {
-      return Optional.empty();
+      return current;
     }
   }
 

@@ -10,6 +10,7 @@ import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.EmptyCluster;
+import io.kiloshard.tests.harness.MetadataRecords;
 import io.kiloshard.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,12 @@ class AddedIdServerTest {
       Files.createFile(confirmationFile);
       Polling.waitUntil("the confirmed server is ready", () -> restored.isReady("id-server-5"));
       assertThat(restored.isReady("id-server-4")).isFalse();
+
+      restored.stopNode("id-server-3");
+      MetadataRecords.deleteRecord(restored.getConfig(), "id-ceilings/6");
+      restored.startNode("id-server-3");
+      Polling.waitUntil(
+          "a server that has had a lease needs no archive", () -> restored.isReady("id-server-3"));
     }
   }
 

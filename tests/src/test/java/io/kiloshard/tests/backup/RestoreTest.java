@@ -320,6 +320,22 @@ class RestoreTest {
   }
 
   @Test
+  void renamedArchiveSharesTheClaimsOfTheNewOneAtItsPath() throws Exception {
+    Path archive = directory.resolve("rotated");
+    Path renamed = directory.resolve("renamed");
+    try (TestCluster cluster = startCluster()) {
+      cluster.runCommand("backup", "create", "--to=" + archive);
+      cluster.runCommand("down");
+      Files.move(archive, renamed);
+      cluster.runCommand("up");
+      cluster.runCommand("backup", "create", "--to=" + archive);
+    }
+
+    assertThat(tryRestore(archive, "first").exitCode()).isZero();
+    assertThat(tryRestore(renamed, "second").errorOutput()).contains("leaves too few");
+  }
+
+  @Test
   void newArchiveKeepsTheClaimsOfADeletedOne() throws Exception {
     Path first = directory.resolve("first-archive");
     Path second = directory.resolve("second-archive");

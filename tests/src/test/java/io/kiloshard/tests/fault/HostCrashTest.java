@@ -12,6 +12,7 @@ import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.CommandResult;
+import io.kiloshard.tests.harness.MetadataRecords;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -156,6 +157,23 @@ class HostCrashTest {
     startAgentsAndProxy();
 
     assertThat(acceptLossIfRefused()).isTrue();
+  }
+
+  @Test
+  void runningAgentReplacesItsLostCounterRecord() throws Exception {
+    String path = "commit-counters/" + cluster.getConfig().getNode("shard-0").agent();
+    try (Connection connection = cluster.openConnection();
+        MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
+      Polling.waitUntil(
+          "the record exists", () -> store.readRecord(path, Object.class).isPresent());
+      MetadataRecords.deleteRecord(cluster.getConfig(), path);
+
+      executeSql(
+          connection, "UPDATE accounts SET balance = balance WHERE account_id = " + ACCOUNT_IDS[0]);
+
+      Polling.waitUntil(
+          "the record exists again", () -> store.readRecord(path, Object.class).isPresent());
+    }
   }
 
   /** The snapshot precedes the commit by less than 2 s, so ZooKeeper may not have been told. */
