@@ -292,8 +292,9 @@ class DdlTest {
         Connection writer = cluster.openConnection(0)) {
       Sql.executeSql(holder, "BEGIN", "UPDATE dropped_global SET v = 3 WHERE k = 1");
       Sql.executeSql(writer, "SET lock_timeout = '1s'");
-      drop = startStatement(dropSql);
       Sql.assertSqlState("55P03", writer, dropSql);
+      drop = startStatement(dropSql);
+      assertThatThrownBy(() -> drop.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
 
       Sql.executeSql(
           writer, "INSERT INTO dropped_global SELECT n, -n FROM generate_series(2, 20) n");
