@@ -20,7 +20,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ public final class RunDirectory {
   /** A JVM can hold a file lock only once, so its threads take this monitor first. */
   private static final Object LAUNCH_MONITOR = new Object();
 
-  private static final Lock TOPOLOGY_LOCK = new ReentrantLock();
+  private static final ReentrantLock TOPOLOGY_LOCK = new ReentrantLock();
 
   private static final long MAX_LOG_BYTES = 64 << 20;
   private static final int LOG_TAIL_BYTES = 4096;
@@ -56,6 +55,9 @@ public final class RunDirectory {
   Closeable lockTopology() throws IOException {
     createDirectories();
     TOPOLOGY_LOCK.lock();
+    if (TOPOLOGY_LOCK.getHoldCount() > 1) {
+      return TOPOLOGY_LOCK::unlock;
+    }
     FileChannel lockFile = null;
     try {
       lockFile = FileChannel.open(stateDirectory.resolve("topology.lock"), CREATE, WRITE);
