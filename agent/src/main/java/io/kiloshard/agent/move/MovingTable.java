@@ -93,7 +93,8 @@ record MovingTable(
                                            AND refclassid = 'pg_proc'::regclass)))),
              ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
                     WHERE attrelid = t.oid
-                      AND typoutput IN ('pg_catalog.byteaout'::regproc, 'pg_catalog.textout'::regproc, 'pg_catalog.varcharout'::regproc)),
+                      AND (typoutput::oid, typcategory) IN (('pg_catalog.byteaout'::regproc::oid, 'U'), ('pg_catalog.textout'::regproc::oid, 'S'),
+                                                            ('pg_catalog.varcharout'::regproc::oid, 'S'))),
              ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
                     WHERE attrelid = t.oid AND typoutput = 'pg_catalog.byteaout'::regproc)
         FROM (SELECT to_regclass(name)::oid, number

@@ -150,7 +150,9 @@ record SourceDatabase(Endpoint endpoint) {
       long startNanos = System.nanoTime();
       try {
         Queries.execute(source, "SET LOCAL statement_timeout = " + LOCK_TIMEOUT_MILLIS);
-        Queries.execute(source, "LOCK " + formatNames(tables) + " IN EXCLUSIVE MODE");
+        if (!tables.isEmpty()) {
+          Queries.execute(source, "LOCK " + formatNames(tables) + " IN EXCLUSIVE MODE");
+        }
         executeDdl(source, "SET LOCAL statement_timeout = 0; " + formatRejectingTriggers(tables));
         return startNanos;
       } catch (SQLException e) {

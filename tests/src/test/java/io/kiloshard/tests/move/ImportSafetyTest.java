@@ -451,7 +451,6 @@ class ImportSafetyTest {
     executeSql(
         source,
         """
-        CREATE TABLE bonuses (amount int PRIMARY KEY);
         CREATE AGGREGATE count_rows(*) (sfunc = int8inc, stype = int8, initcond = 0);
         REVOKE ALL ON FUNCTION count_rows FROM PUBLIC
         """);
