@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.RowHistory;
@@ -26,8 +27,9 @@ import java.util.stream.Stream;
  * @param inexactColumns those whose values logical decoding does not deliver exactly
  * @param compositeColumns those that cannot be compared with an untyped literal
  * @param actionColumns those that a foreign key action, or a trigger that it fires, can assign
- * @param hasActionTriggers whether an action of a reference table can fire such a trigger, which
- *     then assigns other values to an outdated copy than to its row
+ * @param triggerColumns those that such a trigger can assign in an action of a reference table. An
+ *     outdated copy can get other values than its row
+ * @param hasKeyTrigger whether one of them is on either side of a foreign key with an action
  * @param followsReferenceTable whether a write to a reference table can change rows of this one. It
  *     then changes them on the target too, independently of the stream
  * @param hasCascadedDeletes whether such a write can only delete rows. After an updating action, a
@@ -44,7 +46,8 @@ record MovingTable(
     Set<String> inexactColumns,
     Set<String> compositeColumns,
     Set<String> actionColumns,
-    boolean hasActionTriggers,
+    List<String> triggerColumns,
+    boolean hasKeyTrigger,
     boolean followsReferenceTable,
     boolean hasCascadedDeletes,
     Set<String> copiedGeneratedColumns,
@@ -127,7 +130,8 @@ record MovingTable(
                 readNames(row, 1),
                 readNames(row, 2),
                 actionColumns,
-                !triggerColumns.isEmpty(),
+                triggerColumns,
+                triggerColumns.stream().anyMatch(name -> isActionKey(catalog, table, name)),
                 row.getBoolean(4),
                 row.getBoolean(5),
                 readNames(row, 6),
@@ -136,6 +140,20 @@ record MovingTable(
       }
       return described;
     }
+  }
+
+  private static boolean isActionKey(Catalog catalog, Table table, String columnName) {
+    return catalog.tables().stream()
+        .anyMatch(
+            other ->
+                other.foreignKeys() == null
+                    || other.foreignKeys().stream()
+                        .filter(ForeignKey::hasAction)
+                        .anyMatch(
+                            key ->
+                                other.name().equals(table.name()) && key.columns().contains(columnName)
+                                    || (key.target().equals(table.name()) || key.target().equals(table.findPartitionRoot()))
+                                        && key.targetColumns().contains(columnName)));
   }
 
   /** Returns the columns that a trigger of {@code table} or of a related partition can assign. */
@@ -154,12 +172,9 @@ record MovingTable(
     return catalog.getRowHistory().getResetVersion(table.name()) > resetVersion;
   }
 
-  /**
-   * Tests whether the stream has the exact value of each column that the target must be sent. It
-   * omits an unchanged TOAST value, which a trigger can have changed on the target.
-   */
+  /** Tests whether the stream has the exact value of each column that the target must be sent. */
   boolean isDecodedExactly() {
-    return inexactColumns.isEmpty() && copiedGeneratedColumns.isEmpty() && !hasActionTriggers;
+    return inexactColumns.isEmpty() && copiedGeneratedColumns.isEmpty() && !hasKeyTrigger;
   }
 
   List<String> listCopiedColumnNames() {
