@@ -1,8 +1,8 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.RowHistory;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -151,8 +151,10 @@ record MovingTable(
                         .filter(ForeignKey::hasAction)
                         .anyMatch(
                             key ->
-                                other.name().equals(table.name()) && key.columns().contains(columnName)
-                                    || (key.target().equals(table.name()) || key.target().equals(table.findPartitionRoot()))
+                                other.name().equals(table.name())
+                                        && key.columns().contains(columnName)
+                                    || (key.target().equals(table.name())
+                                            || key.target().equals(table.findPartitionRoot()))
                                         && key.targetColumns().contains(columnName)));
   }
 
