@@ -26,6 +26,8 @@ changed and the remembered rows as a write does. So every row then owns its clai
 
 **Fix of the drop.** `TableWait` polls `pg_locks` until the table's long transactions have ended, and the plain DROP then drains the short ones. The build does both before its lock too.
 
+**Regression.** A model tester (`concurrent_build_deadlocks_with_vacuum`) showed that autovacuum waited for the renamed index while it blocked the last lock. The transaction now takes SHARE UPDATE EXCLUSIVE first.
+
 **Rejected.** A catalog state in which writers take claims and lookups ignore them needs no lock. But a dead proxy would leave a hidden key that rejects rows, and a snapshot from during the fill would trust its claims.
 
 **Tests.** `DdlTest.concurrentBuildClaimsTheRowsThatChangeDuringItsFill` and `concurrentDropOfAGlobalIndexBlocksNoWriteWhileItWaits`.

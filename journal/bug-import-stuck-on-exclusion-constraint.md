@@ -8,4 +8,6 @@
 
 **Fix.** It is widened after `23P01` too.
 
+A source without tables also failed its cutover, on an empty LOCK (`grantsNoCallThatTheSourceDenies` has none).
+
 **Test.** `ImportSafetyTest.followsARangeThatAnotherRowGivesUpInALaterRound`.

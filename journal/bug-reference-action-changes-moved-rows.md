@@ -8,16 +8,19 @@ A change that is applied as a statement overwrites the action's effect or fails 
 | Symptom | Cause | Fix |
 |---|---|---|
 | A deleted row returned | The action's trigger changed a column by which `ChangedRows` finds the copy | Such columns are left out |
-| A large value was one that its row never had | The trigger changed a TOAST value, which the stream omits if it is unchanged | The changed rows of such a table are copied again |
+| A large value was one that its row never had | The trigger changed a TOAST value, which the stream omits if it is unchanged | Such a row is also copied again |
 | A deleted row returned, or a row existed twice | The action moved the copy to another partition | The rows move through the top-level table |
 | A child row was lost | It arrived before its replaced parent was copied again, and the cascade reached it through the old one | Once a parent waits for its copy, so do the later rows that an action can reach, and all deletions precede all copies |
 | A valid DELETE got `23514` | Only foreign key violations became `40001` | So does any error of a constraint or trigger inside an action |
 | A move never ended beside ordinary updates | Any UPDATE of the reference table counted as an action, and any UPDATE of a parent as a change of its foreign key | Both compare the columns, and count only after the checksums |
 
+**Regressions.** The first fix copied every changed row of a table with such a trigger again, and counted INSERT triggers. A model tester (`move_with_touch_trigger`, `move_with_insert_trigger`) showed that both kept moves from ending.
+
 **Rejected.** Comparing again after each action never ends beside steady deletes. An action cannot be given a bucket filter, since it ignores row security. A trigger that skips copies would lock each table at each move.
 
-**Cost.** The tables of the second and third case take the slower paths, and any DDL restarts the moves of the third. During a move, an action's real error can be `40001` too.
+**Cost.** If an UPDATE trigger can assign the ID of a table whose primary key lacks the shard key, each catch-up copies all rows of a changed shard key, which steady writes can make too slow for a cutover.
+Any DDL restarts the moves of the third case. During a move, an action's real error can be `40001` too.
 
 **Damage.** Nothing records it. It needs a move during which a row of a reference table with an action was deleted; a backup from before the move has the rows.
 
-**Tests.** `UserExpressionMoveTest.referenceAction*` and `attemptOutlastsWritesThatRedirectNoAction`.
+**Tests.** `UserExpressionMoveTest.referenceAction*` and `attemptOutlasts*`.

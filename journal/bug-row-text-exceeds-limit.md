@@ -9,6 +9,8 @@
 **Fix.** `LargeRows` copies each row whose `bytea`, `text` and `varchar` values exceed 32 MB by itself. Chunks of 2 MB go into a large object on the target, which the row's transaction
 reads and removes. The checksums use the digest of a string above 64 kB.
 
+**Regression.** The first version took `refcursor` for a string, which stopped every move of such a table. `ExactMoveTest` and a model tester showed that.
+
 **Rejected.** Binary COPY carries the OIDs of user-defined types, and still holds a whole row in the agent's heap. A temporary table needs a privilege that no role has on a shard.
 
 **Cost.** A table with TOAST data and a string column is scanned twice. The target writes a large value twice.

@@ -200,15 +200,16 @@ final class ChangeDecoder {
         || hasChangedParent && moving.followsReferenceTable()
         || relation.published.hasFullIdentity()
             && (change.type != 'I' || changedRows.containsKey(moving.table().name()))) {
-      changedRows
-          .computeIfAbsent(
-              moving.table().name(), _ -> moving.createChangedRows(relation.published.identity()))
-          .addRows(change.rows);
+      addChangedRows(change);
       if (moving.followsReferenceTable() && moving.table().hasCascades()) {
         hasChangedParent = true;
         hasRecopiedCascadingRow |= change.type == 'U' && mayChangeActions(change);
       }
       return null;
+    }
+    // The stream omits an unchanged TOAST value, which a trigger can have changed on the target.
+    if (change.type == 'U' && !change.rows.newRow().keySet().containsAll(moving.triggerColumns())) {
+      addChangedRows(change);
     }
     String table = relation.getTable().name().toSql();
     return switch (change.type) {
@@ -238,7 +239,7 @@ final class ChangeDecoder {
     MovingTable moving = update.relation.moving;
     List<ForeignKey> keys = moving.table().foreignKeys();
     return keys == null
-        || moving.hasActionTriggers()
+        || moving.hasKeyTrigger()
         || mayChangeAny(
             update.relation.published,
             update.rows,
@@ -246,6 +247,14 @@ final class ChangeDecoder {
                 .filter(ForeignKey::hasAction)
                 .flatMap(key -> key.columns().stream())
                 .toList());
+  }
+
+  private void addChangedRows(Change change) {
+    MovingTable moving = change.relation.moving;
+    changedRows
+        .computeIfAbsent(
+            moving.table().name(), _ -> moving.createChangedRows(change.relation.published.identity()))
+        .addRows(change.rows);
   }
 
   /** The stream has the old values of only the replica identity. */

@@ -165,7 +165,7 @@ record MovingTable(
             .filter(other -> Objects.equals(other.findPartitionRoot(), table.findPartitionRoot()))
             .toList();
     return table.listStoredColumnNames().stream()
-        .filter(name -> relatedTables.stream().anyMatch(other -> other.mayAssignByTrigger(name)))
+        .filter(name -> relatedTables.stream().anyMatch(other -> other.mayAssignInUpdate(name)))
         .toList();
   }
 

@@ -128,11 +128,15 @@ public record Table(
     return root == null || otherRoot == null || root.equals(otherRoot);
   }
 
-  /** Tests whether a trigger of this table can set {@code columnName} in the row to be stored. */
-  public boolean mayAssignByTrigger(String columnName) {
+  /**
+   * Tests whether a trigger of this table can set {@code columnName} in an UPDATE. One that moves
+   * a row into a partition fires its INSERT triggers.
+   */
+  public boolean mayAssignInUpdate(String columnName) {
     return writeRules == null
         ? hasTrait(Trait.TRIGGERS) && !columnName.equals(shardKey)
         : writeRules.triggers().stream()
+            .filter(trigger -> hasTrait(Trait.PARTITION) || trigger.events().contains(WriteRules.Event.UPDATE))
             .anyMatch(trigger -> trigger.assignedColumns().contains(columnName));
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -112,7 +113,7 @@ final class IndexBuilder {
             shardId ->
                 renewBuild(shardId, buildName, buildEnd)
                     .thenCompose(_ -> buildOnShard(shardId, table, buildName)))
-        .thenCompose(_ -> publishIndex(buildName, name))
+        .thenCompose(_ -> publishIndex(table, buildName, name))
         .whenComplete((_, _) -> buildEnd.complete(null))
         .exceptionallyCompose(
             failure ->
@@ -137,7 +138,7 @@ final class IndexBuilder {
   }
 
   /** Logs the definition as it is now, because an object that it names can have been renamed. */
-  private CompletableFuture<Result> publishIndex(TableName buildName, String name) {
+  private CompletableFuture<Result> publishIndex(TableName table, TableName buildName, String name) {
     String quotedName = SqlText.quoteIdentifier(name);
     var rename =
         new DdlStatement.SchemaChange(
@@ -148,6 +149,7 @@ final class IndexBuilder {
         context.getSettings(),
         (access, catalog) ->
             requireBuilds(access, catalog.shardIds(), buildName)
+                .thenCompose(_ -> excludeVacuum(access, catalog, table))
                 .thenCompose(
                     _ ->
                         access.queryValue(
@@ -159,6 +161,22 @@ final class IndexBuilder {
                     definition ->
                         new SchemaChanger(access, context, catalog)
                             .applyChange(rename, List.of(definition), /* isConcurrent= */ true)));
+  }
+
+  /**
+   * A VACUUM or ANALYZE during the fill of a global key would wait for the renamed index, while it
+   * blocks the table lock of the last pass.
+   */
+  private CompletableFuture<?> excludeVacuum(CatalogAccess access, Catalog catalog, TableName name) {
+    boolean mayBeGlobal =
+        index.unique()
+            && catalog
+                .findTable(name)
+                .filter(table -> table.isDistributed() && !index.columns().contains(table.shardKey()))
+                .isPresent();
+    return Futures.mapConcurrently(
+        mayBeGlobal ? catalog.shardIds() : List.<Integer>of(),
+        shardId -> access.execute(shardId, "LOCK TABLE " + name.toSql() + " IN SHARE UPDATE EXCLUSIVE MODE"));
   }
 
   /**

@@ -348,6 +348,9 @@ class DdlTest {
       Sql.executeSql(holder, ("BEGIN; " + heldSql.formatted(otherShardKey)).split("; "));
       Sql.executeSql(shard, "COMMIT");
       assertThatThrownBy(() -> build.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      // As autovacuum does, this skips a locked table. It would otherwise wait for the build.
+      Sql.executeSql(
+          shard, "SET lock_timeout = '10s'", "VACUUM (ANALYZE, SKIP_LOCKED) public.filled");
 
       Sql.executeSql(
           writer,

@@ -650,6 +650,25 @@ class UserExpressionMoveTest {
   }
 
   @Test
+  void attemptOutlastsAnUnrelatedDeleteBesideUpdatesWithATrigger() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE categories (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE posts (id int PRIMARY KEY, category int REFERENCES categories ON DELETE SET NULL, views int, updated_at timestamptz)",
+        "CREATE TABLE replies (post int PRIMARY KEY REFERENCES posts ON DELETE CASCADE)",
+        "CREATE FUNCTION touch_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at = now(); RETURN NEW; END'",
+        "CREATE TRIGGER touch_row BEFORE UPDATE ON posts FOR EACH ROW EXECUTE FUNCTION touch_row()",
+        "CREATE FUNCTION supply_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id = coalesce(NEW.id, 1); RETURN NEW; END'",
+        "CREATE TRIGGER supply_id BEFORE INSERT ON posts FOR EACH ROW EXECUTE FUNCTION supply_id()",
+        "INSERT INTO categories VALUES (1), (2)",
+        "INSERT INTO posts VALUES (1, 1, 0)");
+
+    moveBesideWrites("UPDATE posts SET views = 1", "DELETE FROM categories WHERE id = 2");
+
+    assertThat(Sql.queryLong(connection, "SELECT views FROM posts")).isOne();
+  }
+
+  @Test
   void referenceActionOnTheTargetDeletesNoChildOfAReplacedParent() throws Exception {
     createCascadingTables();
     CompletableFuture<?> move;
