@@ -253,7 +253,8 @@ final class ChangeDecoder {
     MovingTable moving = change.relation.moving;
     changedRows
         .computeIfAbsent(
-            moving.table().name(), _ -> moving.createChangedRows(change.relation.published.identity()))
+            moving.table().name(),
+            _ -> moving.createChangedRows(change.relation.published.identity()))
         .addRows(change.rows);
   }
 

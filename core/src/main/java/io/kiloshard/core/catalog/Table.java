@@ -129,14 +129,16 @@ public record Table(
   }
 
   /**
-   * Tests whether a trigger of this table can set {@code columnName} in an UPDATE. One that moves
-   * a row into a partition fires its INSERT triggers.
+   * Tests whether a trigger of this table can set {@code columnName} in an UPDATE. One that moves a
+   * row into a partition fires its INSERT triggers.
    */
   public boolean mayAssignInUpdate(String columnName) {
     return writeRules == null
         ? hasTrait(Trait.TRIGGERS) && !columnName.equals(shardKey)
         : writeRules.triggers().stream()
-            .filter(trigger -> hasTrait(Trait.PARTITION) || trigger.events().contains(WriteRules.Event.UPDATE))
+            .filter(
+                trigger ->
+                    hasTrait(Trait.PARTITION) || trigger.events().contains(WriteRules.Event.UPDATE))
             .anyMatch(trigger -> trigger.assignedColumns().contains(columnName));
   }
 

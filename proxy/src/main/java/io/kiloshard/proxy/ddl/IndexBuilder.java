@@ -138,7 +138,8 @@ final class IndexBuilder {
   }
 
   /** Logs the definition as it is now, because an object that it names can have been renamed. */
-  private CompletableFuture<Result> publishIndex(TableName table, TableName buildName, String name) {
+  private CompletableFuture<Result> publishIndex(
+      TableName table, TableName buildName, String name) {
     String quotedName = SqlText.quoteIdentifier(name);
     var rename =
         new DdlStatement.SchemaChange(
@@ -167,16 +168,20 @@ final class IndexBuilder {
    * A VACUUM or ANALYZE during the fill of a global key would wait for the renamed index, while it
    * blocks the table lock of the last pass.
    */
-  private CompletableFuture<?> excludeVacuum(CatalogAccess access, Catalog catalog, TableName name) {
+  private CompletableFuture<?> excludeVacuum(
+      CatalogAccess access, Catalog catalog, TableName name) {
     boolean mayBeGlobal =
         index.unique()
             && catalog
                 .findTable(name)
-                .filter(table -> table.isDistributed() && !index.columns().contains(table.shardKey()))
+                .filter(
+                    table -> table.isDistributed() && !index.columns().contains(table.shardKey()))
                 .isPresent();
     return Futures.mapConcurrently(
         mayBeGlobal ? catalog.shardIds() : List.<Integer>of(),
-        shardId -> access.execute(shardId, "LOCK TABLE " + name.toSql() + " IN SHARE UPDATE EXCLUSIVE MODE"));
+        shardId ->
+            access.execute(
+                shardId, "LOCK TABLE " + name.toSql() + " IN SHARE UPDATE EXCLUSIVE MODE"));
   }
 
   /**
