@@ -7,11 +7,13 @@ Without a second client, a DELETE of 39,991 rows made a trigger count 4 rows at 
 
 **Cause.** Each copy runs foreign key actions, and so their triggers. A trigger counted as repeatable if it was not volatile, although it could read reference tables: at a later snapshot, and between the statements that carry a large write.
 
-**Fix.** Such a write first blocks the writers of the tables that those triggers read or change, which gives the right answer beside concurrent writes. Afterwards it compares the copies' checksums, and gets `0A000` if they differ.
-That one check also covers the order of rows and the copies' settings.
+**Fix.** Such a write compares the copies' checksums. If they differ, it runs again with the writers of the triggers' tables blocked, which gives the right answer beside concurrent writes.
+If they still differ, it gets `0A000`. That one check also covers the order of rows and the copies' settings.
+
+**Failed attempt.** The first version always took the locks. A model tester found that it always failed as the first statement of REPEATABLE READ, and that 5 of 12 transactions on different rows deadlocked by upgrading their lock.
 
 **Rejected.** Refusing the trigger would stop all DDL of a cluster that has one. Refusing every such write would break a category tree whose trigger reads its own table, which nearly always works.
 
-**Cost.** Only for these writes: a table lock until the transaction ends, the privileges for it, and a scan of each changed reference table on every shard.
+**Cost.** Only for these writes: a scan of each changed reference table on every shard. After a difference, also table locks until the transaction ends, which can deadlock.
 
-**Tests.** `ReferenceLockTest.triggerOfAnActionReadsOneStateOnAllCopies` and `actionIsRefusedOnlyIfItsTriggerMakesTheCopiesDiffer`.
+**Tests.** `ReferenceLockTest.triggerOfAnActionReadsOneStateOnAllCopies`, `actionWithAReadingTriggerLocksNoTable` and `actionIsRefusedOnlyIfItsTriggerMakesTheCopiesDiffer`.

@@ -9,6 +9,8 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.core.error.ReadConflictException;
+
 import io.kiloshard.proxy.transport.Futures;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,42 +19,61 @@ import java.util.concurrent.CompletableFuture;
 /** Runs a {@link CheckReferenceCopiesNode}. */
 record CheckReferenceCopiesOperator(
     List<Table> lockedTables, List<Table> changedTables, Operator input) implements Operator {
+  /** Without locks, another transaction's commit can fall between the checksums of two copies. */
+  private static final int MAX_COMPARISON_COUNT = 3;
+
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    ShardGateway session = context.getGateway();
+    boolean isSpeculative = !session.hasSingleSnapshot() && session.maySkipKeyLocks();
+    if (isSpeculative) {
+      session.makeWritesUndoable();
+    }
+    List<Table> tables = isSpeculative || session.hasSingleSnapshot() ? List.of() : lockedTables;
     return SubstatementContext.runAtomically(
         context,
         transaction -> {
           ShardGateway gateway = transaction.getGateway();
           return Futures.runSequentially(
-                  lockedTables,
-                  table -> ReferenceCopies.lockCopies(gateway, table, "SHARE ROW EXCLUSIVE"))
+                  tables, table -> ReferenceCopies.lockCopies(gateway, table, "SHARE ROW EXCLUSIVE"))
               .thenCompose(_ -> input.execute(transaction, parameters))
               .thenCompose(
                   result ->
-                      Futures.runSequentially(changedTables, table -> compareCopies(gateway, table))
+                      Futures.runSequentially(
+                              changedTables,
+                              table -> compareCopies(gateway, table, isSpeculative, 1))
                           .thenApply(_ -> result));
         });
   }
 
-  /** The order and the grouping of the rows can differ between copies, and a trigger can notice. */
-  private static CompletableFuture<Void> compareCopies(ShardGateway gateway, Table table) {
+  private static CompletableFuture<Void> compareCopies(
+      ShardGateway gateway, Table table, boolean isSpeculative, int comparisonNumber) {
     var call =
         new ShardCall(
             ShardStatement.ofTableWrite(table, ReferenceCopies.formatChecksumQuery(table)),
             Parameters.EMPTY);
     return ReferenceCopies.executeOnCopies(gateway, gateway.getCatalog().shardIds(), call)
-        .thenAccept(
+        .thenCompose(
             results -> {
               if (results.stream()
                       .map(result -> ByteBuffer.wrap(result.rows().decodeRows().getFirst()[0]))
                       .distinct()
                       .count()
-                  > 1) {
+                  == 1) {
+                return CompletableFuture.allOf();
+              }
+              if (!isSpeculative) {
+                // The order and the grouping of the rows can differ between copies.
                 throw SqlException.unsupported(
                     "the copies of reference table %s would differ after the triggers of a foreign key action"
                         .formatted(table.name()),
                     "Change the referencing rows with a statement of their own first.");
               }
+              if (comparisonNumber < MAX_COMPARISON_COUNT) {
+                return compareCopies(gateway, table, true, comparisonNumber + 1);
+              }
+              gateway.requireKeyLocks();
+              throw new ReadConflictException();
             });
   }
 

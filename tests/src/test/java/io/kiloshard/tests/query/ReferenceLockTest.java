@@ -148,6 +148,23 @@ class ReferenceLockTest {
     assertThat(countDistinctCopies("priced")).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"committed, READ COMMITTED", "repeatable, REPEATABLE READ"})
+  void actionWithAReadingTriggerLocksNoTable(String table, String isolation) throws SQLException {
+    createPricedTables(table, 2, "(SELECT min(id) FROM coupons)");
+    Sql.executeSql(other, "BEGIN", "UPDATE " + table + " SET price = 7 WHERE id = 2");
+
+    Sql.executeSql(
+        holder,
+        "BEGIN ISOLATION LEVEL " + isolation,
+        "SET LOCAL lock_timeout = '1s'",
+        "DELETE FROM " + table + "_discounts WHERE id = 1",
+        "COMMIT");
+
+    assertThat(Sql.queryLong(holder, "SELECT price FROM " + table + " WHERE id = 1")).isOne();
+    assertThat(countDistinctCopies(table)).isOne();
+  }
+
   @Test
   void actionIsRefusedOnlyIfItsTriggerMakesTheCopiesDiffer() throws SQLException {
     createPricedTables("counted", 3, "(SELECT count(*) FROM counted_discounts)");
