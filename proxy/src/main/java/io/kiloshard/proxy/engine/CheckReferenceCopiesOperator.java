@@ -3,14 +3,13 @@ package io.kiloshard.proxy.engine;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
-import io.kiloshard.core.error.ReadConflictException;
-
 import io.kiloshard.proxy.transport.Futures;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -35,7 +34,8 @@ record CheckReferenceCopiesOperator(
         transaction -> {
           ShardGateway gateway = transaction.getGateway();
           return Futures.runSequentially(
-                  tables, table -> ReferenceCopies.lockCopies(gateway, table, "SHARE ROW EXCLUSIVE"))
+                  tables,
+                  table -> ReferenceCopies.lockCopies(gateway, table, "SHARE ROW EXCLUSIVE"))
               .thenCompose(_ -> input.execute(transaction, parameters))
               .thenCompose(
                   result ->

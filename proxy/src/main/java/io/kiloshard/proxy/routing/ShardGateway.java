@@ -144,7 +144,10 @@ public interface ShardGateway extends ScatterGateway {
    */
   boolean maySkipKeyLocks();
 
-  /** Makes the next attempts lock the existing global unique keys that they find, and the tables that the triggers of reference copies read. */
+  /**
+   * Makes the next attempts lock the existing global unique keys that they find, and the tables
+   * that the triggers of reference copies read.
+   */
   void requireKeyLocks();
 
   /** Returns how often a deadlock has made the statement repeat a lock on all shards. */

@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * Keeps the copies of reference tables equal while each of them fires a trigger that reads tables.
- * It compares the copies of {@code changedTables} after {@code input}. If they differ, the statement runs again while it blocks the writers of {@code lockedTables}.
+ * It compares the copies of {@code changedTables} after {@code input}. If they differ, the
+ * statement runs again while it blocks the writers of {@code lockedTables}.
  */
 public record CheckReferenceCopiesNode(
     List<Table> lockedTables, List<Table> changedTables, PlanNode input) implements PlanNode {}
