@@ -2,6 +2,7 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.RowHistory;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -26,8 +27,9 @@ import java.util.stream.Stream;
  * @param inexactColumns those whose values logical decoding does not deliver exactly
  * @param compositeColumns those that cannot be compared with an untyped literal
  * @param actionColumns those that a foreign key action, or a trigger that it fires, can assign
- * @param hasActionTriggers whether an action of a reference table can fire such a trigger, which
- *     then assigns other values to an outdated copy than to its row
+ * @param triggerColumns those that such a trigger can assign in an action of a reference table. An
+ *     outdated copy can get other values than its row
+ * @param hasKeyTrigger whether one of them is on either side of a foreign key with an action
  * @param followsReferenceTable whether a write to a reference table can change rows of this one. It
  *     then changes them on the target too, independently of the stream
  * @param hasCascadedDeletes whether such a write can only delete rows. After an updating action, a
@@ -44,7 +46,8 @@ record MovingTable(
     Set<String> inexactColumns,
     Set<String> compositeColumns,
     Set<String> actionColumns,
-    boolean hasActionTriggers,
+    List<String> triggerColumns,
+    boolean hasKeyTrigger,
     boolean followsReferenceTable,
     boolean hasCascadedDeletes,
     Set<String> copiedGeneratedColumns,
@@ -93,7 +96,8 @@ record MovingTable(
                                            AND refclassid = 'pg_proc'::regclass)))),
              ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
                     WHERE attrelid = t.oid
-                      AND typoutput IN ('pg_catalog.byteaout'::regproc, 'pg_catalog.textout'::regproc, 'pg_catalog.varcharout'::regproc)),
+                      AND (typoutput::oid, typcategory) IN (('pg_catalog.byteaout'::regproc::oid, 'U'), ('pg_catalog.textout'::regproc::oid, 'S'),
+                                                            ('pg_catalog.varcharout'::regproc::oid, 'S'))),
              ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
                     WHERE attrelid = t.oid AND typoutput = 'pg_catalog.byteaout'::regproc)
         FROM (SELECT to_regclass(name)::oid, number
@@ -126,7 +130,8 @@ record MovingTable(
                 readNames(row, 1),
                 readNames(row, 2),
                 actionColumns,
-                !triggerColumns.isEmpty(),
+                triggerColumns,
+                triggerColumns.stream().anyMatch(name -> isActionKey(catalog, table, name)),
                 row.getBoolean(4),
                 row.getBoolean(5),
                 readNames(row, 6),
@@ -137,6 +142,22 @@ record MovingTable(
     }
   }
 
+  private static boolean isActionKey(Catalog catalog, Table table, String columnName) {
+    return catalog.tables().stream()
+        .anyMatch(
+            other ->
+                other.foreignKeys() == null
+                    || other.foreignKeys().stream()
+                        .filter(ForeignKey::hasAction)
+                        .anyMatch(
+                            key ->
+                                other.name().equals(table.name())
+                                        && key.columns().contains(columnName)
+                                    || (key.target().equals(table.name())
+                                            || key.target().equals(table.findPartitionRoot()))
+                                        && key.targetColumns().contains(columnName)));
+  }
+
   /** Returns the columns that a trigger of {@code table} or of a related partition can assign. */
   static List<String> listTriggerColumns(Catalog catalog, Table table) {
     List<Table> relatedTables =
@@ -144,7 +165,7 @@ record MovingTable(
             .filter(other -> Objects.equals(other.findPartitionRoot(), table.findPartitionRoot()))
             .toList();
     return table.listStoredColumnNames().stream()
-        .filter(name -> relatedTables.stream().anyMatch(other -> other.mayAssignByTrigger(name)))
+        .filter(name -> relatedTables.stream().anyMatch(other -> other.mayAssignInUpdate(name)))
         .toList();
   }
 
@@ -153,12 +174,9 @@ record MovingTable(
     return catalog.getRowHistory().getResetVersion(table.name()) > resetVersion;
   }
 
-  /**
-   * Tests whether the stream has the exact value of each column that the target must be sent. It
-   * omits an unchanged TOAST value, which a trigger can have changed on the target.
-   */
+  /** Tests whether the stream has the exact value of each column that the target must be sent. */
   boolean isDecodedExactly() {
-    return inexactColumns.isEmpty() && copiedGeneratedColumns.isEmpty() && !hasActionTriggers;
+    return inexactColumns.isEmpty() && copiedGeneratedColumns.isEmpty() && !hasKeyTrigger;
   }
 
   List<String> listCopiedColumnNames() {
