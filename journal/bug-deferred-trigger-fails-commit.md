@@ -12,8 +12,8 @@ shard.
 that can queue a deferrable trigger which writes. The marker restores the transaction's constraint modes, so the events that the round queues wait for the next round. A round that uses no command ID is the last.
 
 **Cost.** Bookkeeping version 5, with one unlogged table. Such a transaction inserts and deletes three to five rows there on each shard, and needs one more round trip to PostgreSQL for each generation of events.
-So does a cross-shard transaction that writes after DDL. A model tester measured 2,870 instead of 4,811 one-row commits with such a trigger in 3 s. Each round also names every DEFERRABLE INITIALLY IMMEDIATE constraint
-of the database. With one SET CONSTRAINTS for each of 500, a commit took 29 ms (`deferred_load`), so they share one.
+So does a cross-shard transaction that writes after DDL. A model tester measured 2,870 instead of 4,811 one-row commits with such a trigger in 3 s. Each round also names the deferrable constraints of the database
+that have the rarer initial mode. At first it ran one SET CONSTRAINTS for each immediate one, and with 500 a commit took 29 ms (`deferred_load`).
 
 **Failed attempts.** Each made some triggers immediate by name, and then all others.
 - All deferrable triggers that write: they ran before the checks that were queued earlier.
@@ -24,7 +24,7 @@ of the database. With one SET CONSTRAINTS for each of 500, a commit took 29 ms (
 
 **Wrong guess.** That SET CONSTRAINTS cannot separate a constraint's queued events from its new ones.
 
-**Limit.** SET CONSTRAINTS names a constraint without its table. If two of one name and schema differ in their initial mode, both are immediate for the writes of deferred triggers.
+**Limit.** SET CONSTRAINTS names a constraint without its table. If two of one name and schema differ in their initial mode, both get the same mode for the writes of deferred triggers.
 
 **Damage.** Kiloshard cannot tell which stored values depend on the order. Recompute what chains of deferred triggers have written in transactions on several shards.
 

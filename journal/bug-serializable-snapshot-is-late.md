@@ -20,10 +20,13 @@ No commit is held. An agent of 593509b0 does not confirm the export, so it is ne
 **DEFERRABLE.** PostgreSQL imports no snapshot into such a transaction. Its exporters are DEFERRABLE instead, and the import runs at REPEATABLE READ, which is what PostgreSQL does with a safe snapshot.
 The query without a table waits for up to 1 s for the serializable writers of every shard. A shard that still has one takes its own safe snapshot later, as PostgreSQL may after such a wait.
 
-**No exporter.** On a shard that already has 16 exporters, no free backend or an outage, the snapshot was late too. Each reply from it now has the age of the last commit on its tables and buckets, and the proxy
-gives `40001` unless that precedes the first query. The agents of 593509b0 are exempt, since no retry would find an exporter.
+**No exporter.** Requests beyond a shard's 16 exporters wait for up to 250 ms for the next one, which they all share. With that, 24 active clients all got an export.
 
-**Regression.** A model tester saw that error in 3% of the read-only transactions of 24 clients (`serializable_false_conflicts`), and for a repeated read. Requests beyond the limit now wait for up to 250 ms
-for an exporter, which they all share. A statement's tables and buckets are checked only once.
+**Failed attempt.** Without an export, each reply had the age of the last commit on its tables and buckets, and the proxy gave `40001` unless that preceded the first query. A model tester saw it fail 3% of the
+read-only transactions of 24 clients (`serializable_false_conflicts`). With the shared exports that fell to none, but 90 clients exhausted the backends for readers, and a third of their transactions failed, DEFERRABLE ones too.
+PostgreSQL fails none of them, so the check was removed.
+
+**Still open.** The snapshot is late on a shard that has no free backend, or whose exporters all stay busy for 250 ms. The transaction is still serializable.
+`TransactionStateTest.serializableBesideIdleExportersTakesItsSnapshotAtItsFirstQuery` is expected to fail.
 
 **Tests.** `TransactionStateTest.serializableTakesItsSnapshotAtQueryWithoutTable` and the other methods there that start with `serializable` or `deferrable`.

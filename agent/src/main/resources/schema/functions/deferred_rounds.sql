@@ -43,16 +43,34 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
 END
 $$;
 
+CREATE OR REPLACE FUNCTION kiloshard.list_deferrable_names(is_deferred boolean) RETURNS text[] STABLE
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN ARRAY(SELECT connamespace::regnamespace::text || '.' || quote_ident(conname) FROM pg_constraint
+                WHERE condeferrable AND condeferred = is_deferred AND conparentid = 0);
+END
+$$;
+
 -- Naming a constraint needs the privilege to use its schema, which the client may lack.
 CREATE OR REPLACE FUNCTION kiloshard.restore_initial_modes() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  names CONSTANT text[] = ARRAY(
-    SELECT connamespace::regnamespace::text || '.' || quote_ident(conname) FROM pg_constraint
-     WHERE condeferrable AND NOT condeferred AND conparentid = 0);
+  -- The round has made all constraints immediate. Naming the smaller group is faster.
+  names_deferred CONSTANT boolean = (SELECT 2 * count(*) FILTER (WHERE condeferred) + 16 < count(*)
+                                       FROM pg_constraint WHERE condeferrable);
+  names text[];
 BEGIN
   PERFORM kiloshard.check_round_call();
+  IF names_deferred THEN
+    BEGIN
+      EXECUTE format('SET CONSTRAINTS %s DEFERRED', array_to_string(kiloshard.list_deferrable_names(true), ', '));
+      RETURN;
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+      NULL;  -- A constraint that is not deferrable can have one of the names.
+    END;
+  END IF;
   SET CONSTRAINTS ALL DEFERRED;
+  names = kiloshard.list_deferrable_names(false);
   IF names <> '{}' THEN
     BEGIN
       EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', array_to_string(names, ', '));

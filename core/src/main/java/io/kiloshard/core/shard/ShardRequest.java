@@ -85,19 +85,14 @@ public sealed interface ShardRequest {
     }
 
     public Execute withCall(ShardCall newCall) {
-      return copyRequest(newCall, readScope, isMultiRound);
+      return copyRequest(newCall, isMultiRound);
     }
 
     public Execute withMultiRound(boolean hasOtherRounds) {
-      return copyRequest(call, readScope, hasOtherRounds);
+      return copyRequest(call, hasOtherRounds);
     }
 
-    public Execute withReadScope(ReadScope newScope) {
-      return copyRequest(call, newScope, isMultiRound);
-    }
-
-    private Execute copyRequest(
-        ShardCall newCall, @Nullable ReadScope newScope, boolean hasOtherRounds) {
+    private Execute copyRequest(ShardCall newCall, boolean hasOtherRounds) {
       return new Execute(
           shardId,
           newCall,
@@ -109,7 +104,7 @@ public sealed interface ShardRequest {
           queryId,
           holdBudgetMillis,
           commitCounter,
-          newScope,
+          readScope,
           entryGeneration,
           hasOtherRounds);
     }

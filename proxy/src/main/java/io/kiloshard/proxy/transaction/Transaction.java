@@ -266,19 +266,7 @@ public final class Transaction {
                 Futures.discardValue(
                     current.admitStatement(shardId, statement, hasLastingSavepoint())))
         .thenCompose(
-            _ -> {
-              SerializableSnapshots checker = current.findChecker(shardId);
-              return checker == null
-                  ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
-                  : checker.checkReply(
-                      addScope ->
-                          enqueueRequest(
-                              shardId,
-                              statement,
-                              writes,
-                              currentSettings,
-                              requestFactory.andThen(addScope)));
-            });
+            _ -> enqueueRequest(shardId, statement, writes, currentSettings, requestFactory));
   }
 
   /** A portal's further rows can write, lock or fail, so they too follow the savepoints. */

@@ -51,9 +51,9 @@ final class TransactionSnapshot {
           SerializableSnapshots.exportSnapshots(client, isDeferrable)
               .thenApply(
                   taken -> {
-                    cutId = taken.getCut().getId();
+                    cutId = taken.cut().getId();
                     exports = taken;
-                    return taken.getCut();
+                    return taken.cut();
                   });
     }
     if (cut == null || cut.isCompletedExceptionally()) {
@@ -113,13 +113,8 @@ final class TransactionSnapshot {
    */
   void discardUnusableExports(boolean isDeferrable) {
     if (exports != null && localShardId == NO_SHARD && exports.isDeferrable() != isDeferrable) {
-      exports.getCut().retainShards(List.of());
+      exports.cut().retainShards(List.of());
     }
-  }
-
-  /** Returns the exports if they must check the shard's replies, and otherwise null. */
-  @Nullable SerializableSnapshots findChecker(int shardId) {
-    return exports != null && exports.needsCheck(shardId) ? exports : null;
   }
 
   /** Lets a transaction whose first request was refused start on another shard. */

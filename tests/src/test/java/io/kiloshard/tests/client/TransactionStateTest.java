@@ -348,23 +348,29 @@ class TransactionStateTest {
     assertThat(price.get()).isOne();
   }
 
-  /** A shard exports 16 such snapshots. */
   @Test
-  void serializableWithoutExportSeesNoLaterCommit() throws SQLException {
+  @ExpectedToFail(
+      value = "journal/bug-serializable-snapshot-is-late.md",
+      withExceptions = AssertionError.class)
+  void serializableBesideIdleExportersTakesItsSnapshotAtItsFirstQuery() throws SQLException {
+    assertThat(readPriceBesideIdleExporters()).isOne();
+  }
+
+  @Test
+  void serializableBesideIdleExportersGetsNoError() throws SQLException {
+    assertThat(readPriceBesideIdleExporters()).isIn(1L, 2L);
+  }
+
+  /** A shard exports 16 such snapshots. */
+  private long readPriceBesideIdleExporters() throws SQLException {
     var sessions = new ArrayList<Connection>();
     try {
-      while (sessions.size() < 20) {
+      while (sessions.size() < 17) {
         sessions.add(cluster.openConnection(0));
         executeSql(sessions.getLast(), "BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 1");
       }
       executeSql(rival, "UPDATE state_seats SET price = 2 WHERE id = 1");
-
-      assertThat(queryLong(sessions.getFirst(), "SELECT price FROM state_seats WHERE id = 1"))
-          .isOne();
-      assertSqlState("40001", sessions.getLast(), "SELECT price FROM state_seats WHERE id = 1");
-      assertThat(queryLong(sessions.get(18), "SELECT price FROM state_seats WHERE id = 2")).isOne();
-      executeSql(rival, "UPDATE state_seats SET price = 2 WHERE id = 2");
-      assertThat(queryLong(sessions.get(18), "SELECT price FROM state_seats WHERE id = 2")).isOne();
+      return queryLong(sessions.getLast(), "SELECT price FROM state_seats WHERE id = 1");
     } finally {
       for (Connection session : sessions) {
         executeSql(session, "ROLLBACK");
