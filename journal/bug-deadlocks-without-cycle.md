@@ -36,7 +36,7 @@ The tests are `sortedQueryLocksInKeyOrder` and `WaitingWriteTest.writeOfSeveralS
 
 **Cost.** Each cycle still lasts until its detection, so those eight clients finish under three statements a second. A real cycle through an earlier lock is reported after a second detection.
 
-**What remains.** In a transaction block, an INSERT has no savepoint, and cannot be repeated; nor can a statement under REPEATABLE READ. If the victim is the client that locks one by one, it gets `40P01`.
+**What remains.** In a transaction block, an INSERT has no savepoint, and cannot be repeated; nor can a statement under REPEATABLE READ (`WaitingWriteTest.sortedQueryLocksInKeyOrderUnderRepeatableRead`, expected to fail). If the victim is the client that locks one by one, it gets `40P01`.
 
 ## LOCK under REPEATABLE READ
 

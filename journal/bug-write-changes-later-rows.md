@@ -52,7 +52,7 @@ So the result and the committed rows are those of that execution. The two differ
 
 | The statement | Its earlier locks | Can a client tell? |
 |---|---|---|
-| Has one call, and waits in the agent | None | No. `WaitingWriteTest.queuedWriteByUniqueKeyActsAsOneLaterStatement` |
+| Has one call, and waits in the agent | None | Not by SQL (`WaitingWriteTest.queuedWriteByUniqueKeyActsAsOneLaterStatement`). But `status` shows it waiting for a row, so `queuedWriteByUniqueKeyKeepsAReinsertedRow` is expected to fail |
 | Has several calls, of which one waits, and is then repeated | Those of the other calls | Yes, by NOWAIT, SKIP LOCKED or a wait of its own. Such a lock proves in PostgreSQL that the snapshot is older. `WriteStepIsolationTest.writeAfterWaitingStepKeepsALaterRow` is expected to fail |
 
 **Not built for the second case.** The later write would have to run on the first snapshot. That needs an exported snapshot before every statement with two writes, and a write that is restricted to its row versions and their successors.

@@ -258,6 +258,23 @@ class WaitingWriteTest {
 
   @Test
   void queuedWriteByUniqueKeyActsAsOneLaterStatement() throws Exception {
+    // The queued statement has held no lock, so to SQL clients its snapshot may follow the commit.
+    assertThat(runQueuedUpdateOfAReinsertedRow()).isIn(0L, 1L);
+  }
+
+  /** A statement that PostgreSQL shows waiting for a row has its snapshot. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-write-changes-later-rows.md",
+      withExceptions = LaterRowException.class)
+  void queuedWriteByUniqueKeyKeepsAReinsertedRow() throws Exception {
+    if (runQueuedUpdateOfAReinsertedRow() != 0) {
+      throw new LaterRowException();
+    }
+  }
+
+  /** Returns the row count of the statement that waits behind another. */
+  private long runQueuedUpdateOfAReinsertedRow() throws Exception {
     String update = Bank.formatUpdate("savings", bank.getKey(0), 1);
     executeSql(holder, "BEGIN", "DELETE FROM savings WHERE id = " + bank.getKey(0));
     Future<?> head =
@@ -270,10 +287,8 @@ class WaitingWriteTest {
     head.get();
     queued.get();
 
-    // The queued statement has held no lock, so its snapshot may precede or follow the commit.
-    assertThat(queryLong(holder, "SELECT sum(balance) FROM savings"))
-        .isEqualTo(rowCount.get())
-        .isIn(0L, 1L);
+    assertThat(queryLong(holder, "SELECT sum(balance) FROM savings")).isEqualTo(rowCount.get());
+    return rowCount.get();
   }
 
   /** The first commit rejects the statement, and its next attempt meets the second reservation. */
@@ -535,11 +550,39 @@ class WaitingWriteTest {
     executeSql(holder, "COMMIT");
     rival.get();
 
-    List<String> outcomes = List.of(holderOutcome, rivalOutcome.get());
+    assertNoDeadlock(List.of(holderOutcome, rivalOutcome.get()));
+  }
+
+  private static void assertNoDeadlock(List<String> outcomes) {
     if (outcomes.contains("40P01") && outcomes.contains("success")) {
       throw new DeadlockException();
     }
     assertThat(outcomes).containsOnly("success");
+  }
+
+  /** The query locks by shard, and under REPEATABLE READ cannot run again. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-deadlocks-without-cycle.md",
+      withExceptions = DeadlockException.class)
+  void sortedQueryLocksInKeyOrderUnderRepeatableRead() throws Exception {
+    String lock = "SELECT FROM savings WHERE id = %d FOR UPDATE";
+    executeSql(holder, "BEGIN", lock.formatted(bank.getKey(1)));
+    var rivalOutcome = new AtomicReference<String>();
+    Future<?> rival =
+        startWaiter(
+            connection ->
+                rivalOutcome.set(
+                    tryExecuteSql(
+                        connection,
+                        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM savings ORDER BY id <> %d FOR UPDATE"
+                            .formatted(bank.getKey(1)))));
+
+    String holderOutcome = tryExecuteSql(holder, lock.formatted(bank.getKey(0)));
+    executeSql(holder, "COMMIT");
+    rival.get();
+
+    assertNoDeadlock(List.of(holderOutcome, rivalOutcome.get()));
   }
 
   /** Separates the expected failure from any other. */

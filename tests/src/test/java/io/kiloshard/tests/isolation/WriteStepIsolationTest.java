@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,7 +194,7 @@ class WriteStepIsolationTest {
   @Test
   @ExpectedToFail(
       value = "journal/bug-write-step-sees-half-transaction.md",
-      withExceptions = AssertionError.class)
+      withExceptions = LaterRowException.class)
   void writeAfterWaitingStepKeepsALaterRow() throws Exception {
     try (Connection holder = bank.openConnection(1)) {
       executeSql(holder, "BEGIN", Bank.formatUpdate("savings", bank.getKey(0), 1));
@@ -220,7 +221,9 @@ class WriteStepIsolationTest {
       executeSql(holder, "UPDATE accounts SET visits = 7 WHERE id = " + bank.getKey(1), "COMMIT");
       statement.get();
 
-      assertThat(queryLong(holder, "SELECT count(*) FROM accounts WHERE visits = 7")).isOne();
+      if (queryLong(holder, "SELECT count(*) FROM accounts WHERE visits = 7") == 0) {
+        throw new LaterRowException();
+      }
     }
   }
 
@@ -295,17 +298,23 @@ class WriteStepIsolationTest {
   @Test
   @ExpectedToFail(
       value = "journal/bug-slow-read-before-write-never-ends.md",
-      withExceptions = SQLException.class)
+      withExceptions = TimeoutException.class)
   void writeAfterAVerySlowReadEndsBesideInsertsThatItSelects() throws Exception {
     var lastKey = new AtomicLong(100_000);
-    updateAfterAVerySlowRead(
-        connection -> {
-          executeSql(
-              connection,
-              "INSERT INTO accounts VALUES (%d, 0)".formatted(lastKey.incrementAndGet()));
-          Thread.sleep(10);
-        },
-        14);
+    try {
+      // This allows four attempts. All 12, which end with 40001, would take over a minute.
+      updateAfterAVerySlowRead(
+          connection -> {
+            executeSql(
+                connection,
+                "INSERT INTO accounts VALUES (%d, 0)".formatted(lastKey.incrementAndGet()));
+            Thread.sleep(10);
+          },
+          23);
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).isIn("57014", "40001");
+      throw new TimeoutException(e.getMessage());
+    }
   }
 
   /** The first step lasts longer than a cut can hold commits. */
