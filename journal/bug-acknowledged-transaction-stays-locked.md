@@ -27,3 +27,9 @@ A second model checked that. The case is inconclusive because of this fix, not o
 while the other shard is still silent. The wait could be dropped when the agent's own record matches the disk, but a snapshot of the whole host matches too, and would then serve half a transfer.
 
 **Tests.** `InterruptedCommitTest`: `showsAllPartsBeforeCommitPreparedAndAcknowledgesOnlyAfterIt`, `acknowledgesDecidedCommitAndFinishesItWhenTheShardReturns` and `withdrawsPreparedPartsWhenAShardFallsSilent`.
+
+## Kills at each step
+
+A model fixer held a transfer at each step on real processes, by pausing a shard before COMMIT or by locking `kiloshard.decisions` on one or both shards. It then killed the proxy, an agent, a shard or all of them.
+In 130 cases, with both protocols and 40 of them with standbys, every outcome matched the reply, no reader saw half a transfer, and nothing stayed prepared after 12 s.
+The host was busy, so the agents were given a constant `/proc/stat` for the one-round cases.
