@@ -8,3 +8,6 @@ Found by a model tester. Cases: `clients/set_constraints_takes_snapshot`, `clien
 get the mode for reads and LOCK, which cannot write, and a part that may have it does not decide.
 
 **Tests.** `TransactionStateTest.setConstraintsTakesNoSnapshot` and `transactionCommitsItsWritesAfterBecomingReadOnly`.
+
+**Still open.** A model tester saw that a deferred trigger can write at COMMIT after SET TRANSACTION READ ONLY, where PostgreSQL gives `25006`. The commit's own bookkeeping needs a writable transaction.
+`OpenDifferencesTest.readOnlyModeRejectsTheWriteOfADeferredTrigger` is expected to fail.

@@ -93,16 +93,42 @@ class OpenDifferencesTest {
     checkUpsertsBesideTrigger("INSERT OR UPDATE", "assign_code");
   }
 
+  @Test
+  @ExpectedToFail(value = "journal/bug-small-client-differences.md", withExceptions = AssertionError.class)
+  void updateRejectsASwapOfGlobalKeys() throws SQLException, IOException {
+    checkPairsOfRows("UPDATE codes SET code = %1$d + %2$d - code WHERE id IN (%1$d, %2$d)");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-transaction-modes.md", withExceptions = AssertionError.class)
+  void readOnlyModeRejectsTheWriteOfADeferredTrigger() throws SQLException, IOException {
+    schema.executeOnBoth(
+        "CREATE TABLE visits (id int)",
+        "CREATE FUNCTION delete_visits() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM visits; RETURN NULL; END'",
+        "CREATE CONSTRAINT TRIGGER delete_visits AFTER INSERT ON visits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION delete_visits()",
+        "COMMIT",
+        "BEGIN",
+        "INSERT INTO visits VALUES (1)",
+        "SET TRANSACTION READ ONLY");
+    schema.assertSameOutcome("COMMIT", connection -> Sql.tryExecuteSql(connection, "COMMIT"));
+  }
+
   private void checkUpsertsBesideTrigger(String events, String functionName)
       throws SQLException, IOException {
-    schema.executeOnBoth(
-        "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
+    checkPairsOfRows(
+        "INSERT INTO codes VALUES (%1$d, %2$d), (%2$d, -%2$d) ON CONFLICT (id) DO UPDATE SET code = excluded.code",
         "CREATE TRIGGER before_write BEFORE %s ON codes FOR EACH ROW EXECUTE FUNCTION %s()"
-            .formatted(events, functionName),
-        "INSERT INTO codes SELECT n, n FROM generate_series(1, 40) n");
+            .formatted(events, functionName));
+  }
+
+  /** Formats {@code write} with the IDs of two rows, whose global keys equal their IDs. */
+  private void checkPairsOfRows(String write, String... definitions) throws SQLException, IOException {
+    schema.executeOnBoth("CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')");
+    schema.executeOnBoth(definitions);
+    schema.executeOnBoth("INSERT INTO codes SELECT n, n FROM generate_series(1, 40) n");
     // Only a pair of rows on different shards has no local index that checks it.
     schema.assertSameOutcome(
-        "the number of accepted upserts",
+        "the number of accepted writes",
         connection -> {
           int acceptedCount = 0;
           for (int id = 1; id < 40; id += 2) {
@@ -110,8 +136,7 @@ class OpenDifferencesTest {
             String outcome =
                 Sql.tryExecuteSql(
                     connection,
-                    "INSERT INTO codes VALUES (%1$d, %2$d), (%2$d, -%2$d) ON CONFLICT (id) DO UPDATE SET code = excluded.code"
-                        .formatted(id, id + 1));
+write.formatted(id, id + 1));
             acceptedCount += outcome.equals("success") ? 1 : 0;
             Sql.executeSql(connection, "ROLLBACK TO attempt");
           }

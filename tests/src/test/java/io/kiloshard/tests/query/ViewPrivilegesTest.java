@@ -1,5 +1,6 @@
 package io.kiloshard.tests.query;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.tests.harness.Sql;
@@ -51,6 +52,19 @@ class ViewPrivilegesTest {
       Sql.assertSqlState("42501", reader, sql);
     }
     assertThat(Sql.queryRows(owner, "TABLE payroll")).hasSize(20);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-reference-write-needs-table-privilege.md", withExceptions = AssertionError.class)
+  void columnPrivilegeAllowsAReferenceWrite() throws SQLException {
+    Sql.executeSql(
+        owner,
+        "CREATE TABLE grades (id int PRIMARY KEY, salary int) WITH (reference = true)",
+        "INSERT INTO grades VALUES (1, 1)",
+        "REVOKE INSERT, UPDATE, DELETE ON grades FROM kiloshard_application",
+        "GRANT UPDATE (salary) ON grades TO kiloshard_application");
+
+    assertThat(Sql.tryExecuteSql(reader, "UPDATE grades SET salary = 2")).isNotEqualTo("42501");
   }
 
   @Test
