@@ -94,7 +94,9 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-small-client-differences.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-small-client-differences.md",
+      withExceptions = AssertionError.class)
   void updateRejectsASwapOfGlobalKeys() throws SQLException, IOException {
     checkPairsOfRows("UPDATE codes SET code = %1$d + %2$d - code WHERE id IN (%1$d, %2$d)");
   }
@@ -122,8 +124,10 @@ class OpenDifferencesTest {
   }
 
   /** Formats {@code write} with the IDs of two rows, whose global keys equal their IDs. */
-  private void checkPairsOfRows(String write, String... definitions) throws SQLException, IOException {
-    schema.executeOnBoth("CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')");
+  private void checkPairsOfRows(String write, String... definitions)
+      throws SQLException, IOException {
+    schema.executeOnBoth(
+        "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')");
     schema.executeOnBoth(definitions);
     schema.executeOnBoth("INSERT INTO codes SELECT n, n FROM generate_series(1, 40) n");
     // Only a pair of rows on different shards has no local index that checks it.
@@ -133,10 +137,7 @@ class OpenDifferencesTest {
           int acceptedCount = 0;
           for (int id = 1; id < 40; id += 2) {
             Sql.executeSql(connection, "SAVEPOINT attempt");
-            String outcome =
-                Sql.tryExecuteSql(
-                    connection,
-write.formatted(id, id + 1));
+            String outcome = Sql.tryExecuteSql(connection, write.formatted(id, id + 1));
             acceptedCount += outcome.equals("success") ? 1 : 0;
             Sql.executeSql(connection, "ROLLBACK TO attempt");
           }

@@ -1,6 +1,5 @@
 package io.kiloshard.tests.query;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.tests.harness.Sql;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ViewPrivilegesTest {
   private final Connection owner = TestCluster.getShared().openConnection(0);
@@ -55,7 +55,9 @@ class ViewPrivilegesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-reference-write-needs-table-privilege.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-reference-write-needs-table-privilege.md",
+      withExceptions = AssertionError.class)
   void columnPrivilegeAllowsAReferenceWrite() throws SQLException {
     Sql.executeSql(
         owner,
