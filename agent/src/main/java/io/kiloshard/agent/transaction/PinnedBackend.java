@@ -359,6 +359,14 @@ final class PinnedBackend {
         commandTag.equals("COMMIT") ? counter.recordCommit(mark) : counter.recordPrepare(mark));
   }
 
+  private boolean isLockBeforeImport(PendingStatement statement) {
+    Participation participation = statement.request.transaction();
+    return participation != null
+        && participation.isolation() != Isolation.READ_COMMITTED
+        && !hasImportedSnapshot
+        && statement.profile.statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES);
+  }
+
   private CompletableFuture<ShardReply> sendStatement(
       Lease current, PendingStatement statement, Command command, List<Command> commands) {
     if (!admitSearchPath(current.backend(), statement)) {
@@ -407,10 +415,12 @@ final class PinnedBackend {
     }
     hasRunDdl |=
         statement.getAccess() == Access.DDL && !statement.profile.statement.isBookkeeping();
-    if (statement.getAccess() != Access.TRANSACTION_CONTROL) {
-      current.settings().appendChanges(commands, statement.request.settings());
-    } else {
+    if (statement.getAccess() == Access.TRANSACTION_CONTROL) {
       current.settings().markUnknown();
+    } else if (isLockBeforeImport(statement)) {
+      current.settings().appendChangesForLock(commands, statement.request.settings());
+    } else {
+      current.settings().appendChanges(commands, statement.request.settings());
     }
     isReport = statement.isReport;
     needsReset |= statement.profile.mayChangeSession;

@@ -4,6 +4,7 @@ import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.catalog.SqlText;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows a session's settings when they change inside a transaction. */
 final class TransactionSettings {
+  private static final String LOCK_TIMEOUT = "lock_timeout";
+
   private final Backend backend;
   private final SessionSettings initial;
   private final Set<String> changedNames = new HashSet<>();
@@ -35,6 +38,30 @@ final class TransactionSettings {
     if (hasDiscardedPlans) {
       backend.invalidatePlans();
     }
+  }
+
+  /**
+   * As {@link #appendChanges} for a LOCK that precedes the transaction's snapshot. A query would
+   * take that snapshot, so the settings that do not affect a LOCK wait for the next statement.
+   */
+  void appendChangesForLock(List<Command> commands, SessionSettings target) {
+    if (target.equals(applied)) {
+      return;
+    }
+    changedNames.addAll(SettingCommands.findDifferences(initial, target));
+    if (changedNames.contains("search_path") || changedNames.contains("role")) {
+      appendChanges(commands, target);
+      return;
+    }
+    if (changedNames.contains(LOCK_TIMEOUT)) {
+      String value = target.getValues().get(LOCK_TIMEOUT);
+      String literal =
+          value == null || value.equals(SessionSettings.DEFAULT_VALUE)
+              ? "DEFAULT"
+              : SqlText.quoteLiteral(value);
+      commands.add(Command.ofUnprepared("SET LOCAL lock_timeout = " + literal));
+    }
+    markUnknown();
   }
 
   /** Appends the commands that make {@code target} effective until the transaction ends. */

@@ -166,6 +166,32 @@ class ReferenceLockTest {
   }
 
   @Test
+  void repeatableReadWritesAfterLocksWithDifferentSettings() throws SQLException {
+    Sql.executeSql(
+        holder,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "LOCK coupons IN SHARE ROW EXCLUSIVE MODE",
+        "SET LOCAL lock_timeout = '7s'",
+        "LOCK accounts IN SHARE MODE");
+
+    assertThat(Sql.executeUpdate(holder, "UPDATE coupons SET uses = uses WHERE id = 2")).isOne();
+    assertThat(Sql.queryLong(holder, "SELECT count(*) FROM accounts")).isEqualTo(ACCOUNT_COUNT);
+  }
+
+  @Test
+  void secondLockBeforeTheSnapshotObeysANewLockTimeout() throws SQLException {
+    Sql.executeSql(other, "BEGIN", "LOCK accounts");
+    Sql.executeSql(
+        holder,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "SET LOCAL statement_timeout = '30s'",
+        "LOCK coupons IN SHARE MODE",
+        "SET LOCAL lock_timeout = '50ms'");
+
+    Sql.assertSqlState("55P03", holder, "LOCK accounts IN SHARE MODE");
+  }
+
+  @Test
   void actionIsRefusedOnlyIfItsTriggerMakesTheCopiesDiffer() throws SQLException {
     createPricedTables("counted", 3, "(SELECT count(*) FROM counted_discounts)");
     Sql.executeSql(
