@@ -11,6 +11,7 @@ Without a second client, a DELETE of 39,991 rows made a trigger count 4 rows at 
 If they still differ, it gets `0A000`. That one check also covers the order of rows and the copies' settings.
 
 **Failed attempt.** The first version always took the locks. A model tester found that it always failed as the first statement of REPEATABLE READ, and that 5 of 12 transactions on different rows deadlocked by upgrading their lock.
+The second gave `0A000` for a race under REPEATABLE READ, which is now `40001`.
 
 **Rejected.** Refusing the trigger would stop all DDL of a cluster that has one. Refusing every such write would break a category tree whose trigger reads its own table, which nearly always works.
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -63,11 +64,15 @@ record CheckReferenceCopiesOperator(
                 return CompletableFuture.allOf();
               }
               if (!isSpeculative) {
-                // The order and the grouping of the rows can differ between copies.
-                throw SqlException.unsupported(
-                    "the copies of reference table %s would differ after the triggers of a foreign key action"
-                        .formatted(table.name()),
-                    "Change the referencing rows with a statement of their own first.");
+                // The order and the grouping of the rows can differ between copies. An action also
+                // sees commits after a transaction's snapshot, which a retry can avoid.
+                throw new SqlException(
+                        gateway.hasSingleSnapshot()
+                            ? SqlState.SERIALIZATION_FAILURE
+                            : SqlState.FEATURE_NOT_SUPPORTED,
+                        "the copies of reference table %s would differ after the triggers of a foreign key action"
+                            .formatted(table.name()))
+                    .withHint("Change the referencing rows with a statement of their own first.");
               }
               if (comparisonNumber < MAX_COMPARISON_COUNT) {
                 return compareCopies(gateway, table, true, comparisonNumber + 1);

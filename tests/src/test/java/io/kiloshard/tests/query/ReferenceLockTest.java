@@ -204,6 +204,9 @@ class ReferenceLockTest {
     assertThatThrownBy(() -> Sql.executeSql(holder, "DELETE FROM counted_discounts"))
         .isInstanceOfSatisfying(
             SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
+    Sql.executeSql(holder, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    Sql.assertSqlState("40001", holder, "DELETE FROM counted_discounts");
+    Sql.executeSql(holder, "ROLLBACK");
     assertThat(Sql.queryLong(holder, "SELECT count(discount) FROM counted")).isEqualTo(2);
     assertThat(countDistinctCopies("counted")).isOne();
 
