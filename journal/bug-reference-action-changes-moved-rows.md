@@ -18,7 +18,7 @@ A change that is applied as a statement overwrites the action's effect or fails 
 
 **Rejected.** Comparing again after each action never ends beside steady deletes. An action cannot be given a bucket filter, since it ignores row security. A trigger that skips copies would lock each table at each move.
 
-**Cost.** If an UPDATE trigger can assign the ID of a table whose primary key lacks the shard key, each catch-up copies all rows of a changed shard key, which steady writes can make too slow for a cutover.
+**Cost.** If an UPDATE trigger can assign the primary key, and changed rows are copied again, a reference DELETE after the checksums restarts the attempt. Leaving that key out of `ChangedRows` copied a whole shard key at each catch-up.
 Any DDL restarts the moves of the third case. During a move, an action's real error can be `40001` too.
 
 **Damage.** Nothing records it. It needs a move during which a row of a reference table with an action was deleted; a backup from before the move has the rows.

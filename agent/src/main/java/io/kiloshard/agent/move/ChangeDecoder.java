@@ -64,7 +64,10 @@ final class ChangeDecoder {
   /** The count of actions whose effects the checksums cover. Before those, they cover all. */
   private long verifiedActionCount = Long.MAX_VALUE;
 
-  /** Whether a row that was copied again since then can have changed the actions that reach it. */
+  /**
+   * Whether an action can have a lasting effect on the outdated copy of a row that was copied again
+   * since then.
+   */
   private boolean hasRecopiedCascadingRow;
 
   /** Whether {@link #changedRows} has a row through which an action can reach other rows. */
@@ -251,6 +254,7 @@ final class ChangeDecoder {
 
   private void addChangedRows(Change change) {
     MovingTable moving = change.relation.moving;
+    hasRecopiedCascadingRow |= moving.hasPrimaryKeyTrigger();
     changedRows
         .computeIfAbsent(
             moving.table().name(),

@@ -3,6 +3,7 @@ package io.kiloshard.agent.move;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.ForeignKey;
+import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.RowHistory;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * @param triggerColumns those that such a trigger can assign in an action of a reference table. An
  *     outdated copy can get other values than its row
  * @param hasKeyTrigger whether one of them is on either side of a foreign key with an action
+ * @param hasPrimaryKeyTrigger whether such a trigger can assign the primary key, which the two sets
+ *     omit, since finding a changed row without it would copy too many others
  * @param followsReferenceTable whether a write to a reference table can change rows of this one. It
  *     then changes them on the target too, independently of the stream
  * @param hasCascadedDeletes whether such a write can only delete rows. After an updating action, a
@@ -48,6 +51,7 @@ record MovingTable(
     Set<String> actionColumns,
     List<String> triggerColumns,
     boolean hasKeyTrigger,
+    boolean hasPrimaryKeyTrigger,
     boolean followsReferenceTable,
     boolean hasCascadedDeletes,
     Set<String> copiedGeneratedColumns,
@@ -118,10 +122,13 @@ record MovingTable(
       while (row.next()) {
         Table table = tables.get(described.size());
         var actionColumns = new HashSet<>(readNames(row, 3));
-        List<String> triggerColumns =
-            !actionColumns.isEmpty() && row.getBoolean(4)
-                ? listTriggerColumns(catalog, table)
-                : List.of();
+        var triggerColumns = new ArrayList<String>();
+        if (!actionColumns.isEmpty() && row.getBoolean(4)) {
+          triggerColumns.addAll(listTriggerColumns(catalog, table));
+        }
+        boolean hasPrimaryKeyTrigger =
+            triggerColumns.removeAll(
+                table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of()));
         actionColumns.addAll(triggerColumns);
         described.add(
             new MovingTable(
@@ -132,6 +139,7 @@ record MovingTable(
                 actionColumns,
                 triggerColumns,
                 triggerColumns.stream().anyMatch(name -> isActionKey(catalog, table, name)),
+                hasPrimaryKeyTrigger,
                 row.getBoolean(4),
                 row.getBoolean(5),
                 readNames(row, 6),

@@ -659,13 +659,33 @@ class UserExpressionMoveTest {
         "CREATE FUNCTION touch_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at = now(); RETURN NEW; END'",
         "CREATE TRIGGER touch_row BEFORE UPDATE ON posts FOR EACH ROW EXECUTE FUNCTION touch_row()",
         "CREATE FUNCTION supply_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id = coalesce(NEW.id, 1); RETURN NEW; END'",
-        "CREATE TRIGGER supply_id BEFORE INSERT ON posts FOR EACH ROW EXECUTE FUNCTION supply_id()",
+        "CREATE TRIGGER supply_id BEFORE INSERT OR UPDATE ON posts FOR EACH ROW EXECUTE FUNCTION supply_id()",
         "INSERT INTO categories VALUES (1), (2)",
         "INSERT INTO posts VALUES (1, 1, 0)");
 
     moveBesideWrites("UPDATE posts SET views = 1", "DELETE FROM categories WHERE id = 2");
 
     assertThat(Sql.queryLong(connection, "SELECT views FROM posts")).isOne();
+  }
+
+  @Test
+  void referenceActionThatChangesTheKeyOfACopyRestartsTheAttempt() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE categories (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id int PRIMARY KEY DEFERRABLE, category int REFERENCES categories ON DELETE SET NULL)",
+        "CREATE FUNCTION negate_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id = -NEW.id; RETURN NEW; END'",
+        "CREATE TRIGGER negate_id BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION negate_id()",
+        "INSERT INTO categories VALUES (1)",
+        "INSERT INTO items VALUES (1, 1)");
+
+    moveBesideAction(
+            () -> Sql.executeSql(connection, "DELETE FROM items", "DELETE FROM categories"))
+        .join();
+
+    assertThat(readNewLog()).contains("overlapped the update of a moving row");
+    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM items")).isZero();
+    Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
   }
 
   @Test
@@ -754,12 +774,11 @@ class UserExpressionMoveTest {
         "the move ends or fails", () -> move.isDone() || readNewLog().contains("The move from"));
     assertThat(readNewLog()).doesNotContain("The move from");
     move.join();
-    Polling.waitUntil(
-        "no shard has foreign rows",
-        () ->
-            cluster
-                .queryShards("SELECT FROM kiloshard.ownership WHERE has_foreign_rows")
-                .isEmpty());
+    Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
+  }
+
+  private boolean hasNoForeignRows() throws SQLException {
+    return cluster.queryShards("SELECT FROM kiloshard.ownership WHERE has_foreign_rows").isEmpty();
   }
 
   private String readNewLog() throws IOException {
