@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ViewPrivilegesTest {
   private final Connection owner = TestCluster.getShared().openConnection(0);
@@ -51,6 +52,21 @@ class ViewPrivilegesTest {
       Sql.assertSqlState("42501", reader, sql);
     }
     assertThat(Sql.queryRows(owner, "TABLE payroll")).hasSize(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-reference-write-needs-table-privilege.md",
+      withExceptions = AssertionError.class)
+  void columnPrivilegeAllowsAReferenceWrite() throws SQLException {
+    Sql.executeSql(
+        owner,
+        "CREATE TABLE grades (id int PRIMARY KEY, salary int) WITH (reference = true)",
+        "INSERT INTO grades VALUES (1, 1)",
+        "REVOKE INSERT, UPDATE, DELETE ON grades FROM kiloshard_application",
+        "GRANT UPDATE (salary) ON grades TO kiloshard_application");
+
+    assertThat(Sql.tryExecuteSql(reader, "UPDATE grades SET salary = 2")).isNotEqualTo("42501");
   }
 
   @Test
