@@ -19,4 +19,7 @@ every row that it visits, also in joined tables.
 A statement on one table now gets the filter if it has a further condition, and no index starts with the shard key or the routing ID (`evaluatesNoConditionOfOneBucketOnOutdatedRows`).
 Its scan then always hashes each row, and is not combined with other reads. A lower cost for the equality functions was rejected: it would also move `a / b = 1` before a guard on `b`.
 
+That fix first left the RETURNING columns for the page cache out of the filtered text. Every UPDATE or DELETE by key of such a table, as after an import, then left its cached pages stale for good.
+No tester noticed; one run of `AdoptionTest` did, since few of its updates reach a page. `PageCacheTest.writeOfATableWithoutAnIndexOnItsShardKeyInvalidatesCachedPages` now covers it.
+
 A join, or a scan that PostgreSQL prefers to the key's index, has no filter in one bucket. There, one PostgreSQL also evaluates the condition on the rows of other keys.

@@ -211,12 +211,20 @@ record NodePlanner(StatementPlanner planner) {
             ? analysis.sql()
             : analysis.sql().substring(0, analysis.root().getStatement().span().end());
     int[] types = description.parameterTypes();
+    String filteredSql = filterUnindexedScan(analysis, types.length + 1);
+    if (filteredSql != null) {
+      // The agent needs the same result columns from both texts.
+      int tailLength = analysis.sql().length() - sql.length();
+      filteredSql =
+          filteredSql.substring(0, filteredSql.length() - tailLength)
+              + invalidation.returningSuffix();
+    }
     var effects = new EffectAnalyzer(analysis);
     var query =
         new ShardQuery(
             effects
                 .addLateralSql(invalidation.createStatement(routing.access(), sql, types))
-                .withBucketFilter(filterUnindexedScan(analysis, types.length + 1)),
+                .withBucketFilter(filteredSql),
             routing.buckets(),
             types,
             null);

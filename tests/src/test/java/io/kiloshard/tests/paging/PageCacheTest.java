@@ -115,6 +115,37 @@ class PageCacheTest {
     assertPagesAreCurrent();
   }
 
+  @Test
+  void writeOfATableWithoutAnIndexOnItsShardKeyInvalidatesCachedPages() throws SQLException {
+    Sql.executeSql(
+        reader,
+        "CREATE TABLE pages.imported (id int PRIMARY KEY, buyer int, merchant int, at int, status int) WITH (shard_key = 'buyer')",
+        "CREATE INDEX ON pages.imported (merchant, at)",
+        "INSERT INTO pages.imported SELECT n, n, 1, n, 0 FROM generate_series(1, 4) n");
+    String page = "SELECT id, status FROM pages.imported WHERE merchant = 1 ORDER BY at LIMIT 2";
+    Sql.queryRows(reader, page);
+
+    Sql.executeSql(reader, "UPDATE pages.imported SET status = 1 WHERE id = 1; -- by global key");
+    assertThat(Sql.queryRows(reader, page)).containsExactly(List.of("1", "1"), List.of("2", "0"));
+
+    assertThat(
+            Sql.queryRows(
+                reader,
+                "UPDATE pages.imported SET status = 2 WHERE buyer = 2 AND at = 2 RETURNING id, status"))
+        .containsExactly(List.of("2", "2"));
+    try (var batch =
+        reader.prepareStatement(
+            "UPDATE pages.imported SET status = status + ? WHERE buyer = ? AND at > 0")) {
+      for (int buyer : new int[] {1, 1, 1, 2, 2}) {
+        batch.setInt(1, 10);
+        batch.setInt(2, buyer);
+        batch.addBatch();
+      }
+      assertThat(batch.executeBatch()).containsOnly(1);
+    }
+    assertThat(Sql.queryRows(reader, page)).containsExactly(List.of("1", "31"), List.of("2", "22"));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
