@@ -34,5 +34,5 @@ changed and the remembered rows as a write does. So every row then owns its clai
 
 ## Still open
 
-Both statements end with a short table lock, for which writes wait; the build holds it for one scan of each shard's rows (`DdlTest.concurrentBuildOfAGlobalKeyBlocksNoWrite`, expected to fail). Long transactions that keep
+Both statements end with a short table lock, for which writes wait; the build holds it for one scan of each shard's rows (`DdlTest.concurrentBuildOfAGlobalKeyBlocksNoWriteBesideOverlappingWriters` and `concurrentDropOfAGlobalKeyBlocksNoWriteDuringItsSchemaChange`, expected to fail). Long transactions that keep
 overlapping still give `55P03`. The index of a replica identity gets a plain DROP.

@@ -188,6 +188,8 @@ record SourcePrivileges(List<UserConfig> users) {
           UNION
           SELECT view_oid, refobjid, refobjsubid FROM reads JOIN pg_rewrite r ON ev_class = relation AND rulename = '_RETURN'
             JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass)
+           -- A regclass constant has such a dependency too, but reads nothing.
+           WHERE strpos(ev_action::text, format(':relid %s ', refobjid)) > 0
         )
         SELECT format('grant %s SELECT on the columns of %s that view %s reads, and USAGE on their schema, or revoke its SELECT on the view; the cluster does not use the privileges of a view''s owner',
                       coalesce(quote_ident(rolname), 'PUBLIC'), relation::regclass, view_oid::regclass)

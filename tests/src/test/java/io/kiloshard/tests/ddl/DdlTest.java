@@ -403,8 +403,39 @@ class DdlTest {
       Sql.executeSql(writer, "SET lock_timeout = '50ms'");
       outcome = Sql.tryExecuteSql(writer, "INSERT INTO claimed VALUES (1, 1)");
     }
-    drop.get();
+    assertThat(drop.get()).isEqualTo("success");
 
+    requireNoLockTimeout(outcome);
+  }
+
+  /** The first shard always has a writer, so the build's last lock has to wait. */
+  @Test
+  @ExpectedToFail(value = CONCURRENT_INDEX_JOURNAL, withExceptions = LockTimeoutException.class)
+  void concurrentBuildOfAGlobalKeyBlocksNoWriteBesideOverlappingWriters() throws Exception {
+    Sql.executeSql(first, "CREATE TABLE overlapped (k int, v int) WITH (shard_key = 'k')");
+    String lock = "BEGIN; LOCK public.overlapped IN ROW EXCLUSIVE MODE NOWAIT";
+    CompletableFuture<String> build;
+    String outcome;
+    try (Connection even = cluster.openShardConnection("shard-0");
+        Connection odd = cluster.openShardConnection("shard-0");
+        Connection writer = cluster.openConnection(0)) {
+      Sql.executeSql(writer, "SET lock_timeout = '50ms'");
+      Sql.executeSql(even, lock);
+      build = startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON overlapped (v)");
+      List<Connection> holders = List.of(even, odd);
+      while (!build.isDone() && Sql.tryExecuteSql(holders.getLast(), lock).equals("success")) {
+        Sql.executeSql(holders.getFirst(), "COMMIT");
+        holders = holders.reversed();
+        Thread.sleep(50);
+      }
+      outcome = Sql.tryExecuteSql(writer, "DELETE FROM overlapped");
+    }
+    assertThat(build.get()).isEqualTo("success");
+
+    requireNoLockTimeout(outcome);
+  }
+
+  private static void requireNoLockTimeout(String outcome) throws LockTimeoutException {
     if (outcome.equals("55P03")) {
       throw new LockTimeoutException();
     }

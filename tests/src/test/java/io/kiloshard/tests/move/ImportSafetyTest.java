@@ -513,7 +513,8 @@ class ImportSafetyTest {
         "CREATE TABLE staff (name text PRIMARY KEY, salary int)",
         "CREATE VIEW inner_names AS SELECT name FROM staff",
         "CREATE VIEW staff_names AS TABLE inner_names",
-        "GRANT SELECT ON staff_names TO PUBLIC");
+        "CREATE VIEW staff_label AS SELECT 'staff'::regclass::text",
+        "GRANT SELECT ON staff_names, staff_label TO PUBLIC");
     assertThat(tryImport("check").output()).contains("staff_names reads", "Needed changes: 1");
     executeSql(source, "GRANT SELECT (name) ON staff TO PUBLIC");
     runImport("start");
