@@ -28,7 +28,7 @@ and `limited_lock_stress` had no gap.
 
 **OFFSET.** A model tester changed a sort key during the wait. The locked rows were merged by their new values, so OFFSET skipped another row than in PostgreSQL. They now keep their candidates' order
 (`limitedLockAppliesItsOffsetInTheOrderOfItsSnapshot`). Doing so for keys that can change gave another model tester unsorted rows after a renumbering (`limitedLockSortsRowsWhoseKeysChange`).
-Such rows are merged by their current values, and a query with OFFSET reads its candidates once more, and continues with that snapshot if their order has changed.
+Such rows are merged one by one by their current values, since a shard sorts by the old ones, and a query with OFFSET reads its candidates once more, and continues with that snapshot if their order has changed.
 
 **Not built.** A portal that locks each candidate under the first snapshot. PostgreSQL checks an index condition again on the row's newest version, so the lock could use only the shard key, and would scan all its rows for each missing candidate.
 

@@ -135,7 +135,7 @@ final class LimitedLock {
    */
   private List<Result> sortResults() {
     if (!hasImmutableKeys || candidateIndexes.isEmpty() || lockedResults.isEmpty()) {
-      return lockedResults;
+      return splitResults();
     }
     var rows = new TreeMap<Integer, List<ByteBuffer>>();
     for (Result result : lockedResults) {
@@ -144,13 +144,27 @@ final class LimitedLock {
       for (int rowIndex = 0; rowIndex < keys.size(); rowIndex++) {
         Integer index = candidateIndexes.get(keys.get(rowIndex));
         if (index == null) {
-          return lockedResults;
+          return splitResults();
         }
         rows.computeIfAbsent(index, _ -> new ArrayList<>(1)).add(wholeRows.get(rowIndex));
       }
     }
     return List.of(
         Result.ofRows(encodeCandidates(rows.values().stream().flatMap(List::stream).toList())));
+  }
+
+  /** The merge needs sorted inputs, but a shard sorts its rows before it waits for their locks. */
+  private List<Result> splitResults() {
+    return !isSorted
+        ? lockedResults
+        : lockedResults.stream()
+            .flatMap(result -> listCandidates(result.rows()).stream())
+            .map(
+                row ->
+                    Result.ofRows(
+                        new RowBatch(
+                            row.array(), row.arrayOffset() + row.position(), row.remaining(), 1)))
+            .toList();
   }
 
   /** Continues with a later snapshot if the locked rows are no longer in their first order. */

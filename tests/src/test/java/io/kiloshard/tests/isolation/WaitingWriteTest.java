@@ -808,6 +808,7 @@ class WaitingWriteTest {
           """
       DELETE FROM jobs WHERE line = 1; UPDATE jobs SET line = 9 WHERE line = 3 | LIMIT 3          | 2 3 4
       DELETE FROM jobs WHERE line = 1; UPDATE jobs SET line = 1 WHERE line = 3 | LIMIT 2 OFFSET 1 | 3 4
+      UPDATE jobs SET priority = 9 WHERE line = 1                              | LIMIT 2 OFFSET 1 | 3 4
       UPDATE jobs SET line = -line; UPDATE jobs SET line = 6 + line            | LIMIT 5          | 1 2 3 4 5
       """)
   void limitedLockSortsRowsWhoseKeysChange(String writes, String range, String expectedPriorities)
