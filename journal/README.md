@@ -115,9 +115,11 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [`restart` could not complete while a session held an advisory lock](bug-advisory-lock-blocks-restart.md)
 - [A session-level advisory lock had two holders, or was lost needlessly](bug-advisory-lock-two-holders.md)
 - [A join with an alias failed while a bucket moved](bug-aliased-join-fails-during-move.md)
+- [ALTER SEQUENCE restarted every move](bug-alter-sequence-restarts-moves.md)
 - [A client could change the claim tables](bug-application-user-truncates-claims.md)
 - [An archive held the live cluster's superuser password and TLS key](bug-archive-holds-live-secrets.md)
 - [An attached shard kept its old time zone](bug-attached-shard-keeps-old-time-zone.md)
+- [A cancelled escrow UPDATE reported a division by zero](bug-cancelled-escrow-probe-error.md)
 - [A cancelled escrow UPDATE kept its locks](bug-cancelled-escrow-update.md)
 - [A cancelled move kept its replication slot](bug-cancelled-move-keeps-slot.md)
 - [A cascade into a table with a global index restarted its move](bug-cascade-restarts-move-of-global-index.md)
@@ -148,7 +150,9 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [An election left a shard down](bug-election-leaves-shard-down.md)
 - [A table that was hash-partitioned by an enum stopped every move](bug-enum-hash-partitions-stop-moves.md)
 - [An escrow change was applied after the transaction's own DDL](bug-escrow-after-own-ddl.md)
+- [Some statements neither applied an escrow reservation nor waited for it](bug-escrow-missed-by-indirect-write.md)
 - [A write on several shards of an escrow table stalls commits](bug-escrow-scatter-stalls-commits.md)
+- [A `backup create` that failed on a full disk could not be repeated](bug-failed-backup-blocks-directory.md)
 - [A failed snapshot export gave other transactions `55000`](bug-failed-export-ends-other-snapshots.md)
 - [Fences delayed statements on other rows](bug-fence-too-wide.md)
 - [After `metadata force-start`, an older node served](bug-forced-start-elects-old-node.md)
@@ -169,12 +173,15 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A cutover missed late IDs and late changes of types](bug-import-cutover-skips-checks.md)
 - [An import doubled backslashes](bug-import-doubles-backslashes.md)
 - [An import made restricted tables readable (K19)](bug-import-drops-privileges.md)
+- [An import gave a SECURITY DEFINER function more privileges](bug-import-elevates-definer.md)
 - [An import could not follow a table with a domain over an enum](bug-import-enum-domain.md)
 - [An import exposed the functions of a private schema](bug-import-exposes-private-function.md)
 - [A failed cutover left the source read-only](bug-import-failed-cutover-blocks-source.md)
 - [An import included a skipped child table](bug-import-includes-skipped-child.md)
 - [An import failed on an index whose function relies on the search path](bug-import-index-search-path.md)
 - [An import lost non-ASCII keys of a LATIN1 source](bug-import-latin1-source.md)
+- [An import accepted an `integer` foreign key to global IDs](bug-import-narrow-foreign-key.md)
+- [An import did not mention the source's settings](bug-import-omits-settings.md)
 - [An import failed on rows that had outlived a constraint](bug-import-rejects-outlived-rows.md)
 - [An import called the overloads of the source's clients](bug-import-resolves-client-names.md)
 - [A sequence started again at 1 after an import](bug-import-shared-sequence-restarts.md)
@@ -183,9 +190,13 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [`import start` was refused after `import abort`](bug-import-start-fails-after-abort.md)
 - [A repeated `import start` copied rows twice](bug-import-start-repeated-copies-rows-twice.md)
 - [Changes to a wide table stopped an import for good](bug-import-stuck-after-wide-changes.md)
+- [An exclusion constraint stopped an import for good](bug-import-stuck-on-exclusion-constraint.md)
+- [An imported user still writes after its access is lowered (open)](bug-imported-grant-outlasts-demotion.md)
 - [A failed CREATE INDEX CONCURRENTLY left a hidden index](bug-index-build-beside-join.md)
 - [After an agent's restart, a write to a partition was invisible through its parent](bug-inherited-partition-write.md)
 - [An INSERT or COPY showed its parts](bug-insert-in-parts.md)
+- [An INSERT failed on a dropped column that it did not name](bug-insert-names-dropped-column.md)
+- [An INSERT of a global unique key needed the UPDATE privilege](bug-insert-needs-update-privilege.md)
 - [An interrupted `shard add-standby` stopped the primary, or could not be repeated](bug-interrupted-add-standby.md)
 - [A join delayed reference writes by 5 s](bug-join-delays-reference-writes.md)
 - [A change of members failed a running write](bug-join-fails-running-write.md)
@@ -201,6 +212,8 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [`locale set` ran users' functions as the superuser (K17)](bug-locale-set-runs-functions-as-superuser.md)
 - [A REPEATABLE READ lookup missed the transaction's own row](bug-lookup-misses-own-row.md)
 - [A lost standby stopped its shard while no controller ran](bug-lost-standby-without-controller.md)
+- [A query of 13 or more tables got `40001` beside one writer](bug-many-tables-exhaust-attempts.md)
+- [After `shard remove`, a loss of the metadata disks stopped the cluster for good](bug-metadata-loss-after-removal.md)
 - [A move's checksums had two gaps (K16)](bug-move-checksum-gaps.md)
 - [A deadlock through a move's backend was never detected](bug-move-hides-deadlock.md)
 - [Users' functions ran as the superuser](bug-move-runs-function-as-superuser.md)
@@ -208,21 +221,28 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [After the upgrade, an archive with a now-forbidden parameter counted as damaged](bug-old-archive-counts-as-damaged.md)
 - [Leads on old disks and attached servers](bug-old-disk-leads.md)
 - [An old disk served because its witnesses were late or behind](bug-old-disk-serves.md)
+- [Ordinary statements of ORMs were refused](bug-orm-statements-refused.md)
 - [An outer join lost its unmatched rows](bug-outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bug-overload-outlasts-slow-shard.md)
 - [A query with several statements reported 25P02 for a valid one](bug-pipeline-reports-wrong-error.md)
 - [A primary had a promotable standby and no read lease](bug-primary-without-lease.md)
 - [`locale set` failed with internal TLS, under root](bug-private-file-owner-race.md)
 - [Pruning deleted the archive of a live shard](bug-prune-deletes-joining-shard.md)
+- [A lock taken under READ ONLY was released before the commit](bug-read-only-lock-released-early.md)
 - [A valid UPDATE got `25P02` beside a cutover](bug-redirected-write-gets-25p02.md)
+- [A reference table's foreign key action changed the rows that a move delivered](bug-reference-action-changes-moved-rows.md)
+- [A trigger made the copies of a reference table differ](bug-reference-copies-diverge-by-trigger.md)
 - [COPY into a reference table locked the whole table](bug-reference-copy-locks-table.md)
 - [A reference write got 40001 beside unrelated DDL](bug-reference-write-fails-beside-ddl.md)
+- [A reference write needs a privilege on the whole table](bug-reference-write-needs-table-privilege.md)
 - [A reference write registered too few buckets](bug-reference-write-registers-one-bucket.md)
+- [REINDEX deadlocked with writes, and REINDEX TABLE kept wrong claims](bug-reindex-deadlocks-and-keeps-claims.md)
 - [REINDEX of a global key locked the tables of other schemas](bug-reindex-locks-other-schemas.md)
 - [REINDEX CONCURRENTLY beside DDL left a key without its claim table](bug-reindex-loses-claim-table.md)
 - [`shard remove` left DDL, transactions or backups stuck](bug-removal-overlaps-joins-and-transactions.md)
 - [`shard remove` erased a shard that ZooKeeper had lost](bug-remove-deletes-unlisted-shard.md)
 - [A statement's new child row was deleted with its parent](bug-removed-parent-cascades.md)
+- [A removed server kept its WAL for the archive](bug-removed-server-keeps-backup-slot.md)
 - [The repair of an old disk dropped the only copy of its values](bug-repair-drops-copied-values.md)
 - [`accept-data-loss` left rows on the wrong shard](bug-repair-keeps-misplaced-rows.md)
 - [REPEATABLE READ could never reuse a global key in a savepoint](bug-repeatable-read-key-reuse-never-commits.md)
@@ -237,7 +257,8 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Wide rows and held cursors crashed the proxy](bug-results-exhaust-proxy-memory.md)
 - [Rewriting a statement changed its outcome](bug-rewritten-statement-differs.md)
 - [Running nodes ignored the routing table after a loss of metadata](bug-routing-version-decreases.md)
-- [A row whose text exceeds 1 GB stops its bucket's move (open)](bug-row-text-exceeds-limit.md)
+- [A row whose text exceeded 1 GB stopped its bucket's move](bug-row-text-exceeds-limit.md)
+- [Waiters for one row made a shard reject everything (C2)](bug-row-waiters-fill-shard.md)
 - [ROLLBACK TO undid writes from before its savepoint](bug-savepoint-index-shift.md)
 - [Savepoints and locks differed from PostgreSQL's](bug-savepoint-locks.md)
 - [SKIP LOCKED on several shards skipped a free row, or made its UPDATE wait](bug-scattered-skip-locked.md)
@@ -245,16 +266,19 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A sequence repeated a value after a crash](bug-sequence-value-repeats.md)
 - [Bucket 0 never moved with thousands of sequences](bug-sequences-stop-home-move.md)
 - [A SERIALIZABLE transaction took its snapshot late](bug-serializable-snapshot-is-late.md)
+- [REPEATABLE READ always failed after two locks with different settings](bug-setting-before-snapshot-import.md)
 - [Stored values depended on the wrong settings](bug-settings-change-stored-values.md)
 - [A shared backend kept another client's state](bug-shared-backend-state.md)
 - [A silent shard held statements forever, or failed reads that did not need it](bug-silent-shard-waits.md)
-- [A write after a slow read of the same busy table never ends (open)](bug-slow-read-before-write-never-ends.md)
+- [A trigger that skipped its row ran twice](bug-skipped-insert-runs-trigger-twice.md)
+- [A write after a slow read of the same busy table never ended](bug-slow-read-before-write-never-ends.md)
 - [Five statements got another outcome than in PostgreSQL](bug-small-client-differences.md)
 - [DDL on one shard missed the rows after its transaction's snapshot](bug-snapshot-ddl-misses-rows.md)
 - [REPEATABLE READ found no row by a global key after another session's DDL](bug-snapshot-precedes-claims.md)
 - [Every event loop waited 3 s for a shard that had long been stopped](bug-snapshot-waits-for-stopped-shard.md)
 - [MERGE and writes inside WITH showed their steps](bug-split-writes.md)
 - [Clients decoded the wrong types after bucket 0 had moved](bug-stale-type-oids-after-home-move.md)
+- [`add-standby` adopted a node that `remove-standby` then deleted](bug-standby-adopted-during-removal.md)
 - [Any server with a standby's name acknowledged commits for it](bug-standby-name-acknowledges.md)
 - [A standby that had followed a refused disk never rejoined](bug-standby-of-refused-disk.md)
 - [A statement was repeated, or reported as not applied, after it had had an effect](bug-statement-repeated-after-effect.md)
@@ -264,6 +288,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [The supervisor lost track of nodes, or never restarted one](bug-supervisor-loses-nodes.md)
 - [A switchover failed REPEATABLE READ transactions](bug-switchover-fails-repeatable-read.md)
 - [Two switchovers without a write marked a healthy shard as stale](bug-switchover-refuses-healthy-shard.md)
+- [A cold start of TLS clients connected 171 of 430 in 40 s (K33)](bug-tls-cold-start.md)
 - [SET CONSTRAINTS took the snapshot, and READ ONLY could fail the commit](bug-transaction-modes.md)
 - [A move brought back truncated rows](bug-truncate-twice-resurrects-rows.md)
 - [Two restores issued equal IDs (K4)](bug-two-restores-issue-same-ids.md)
@@ -276,6 +301,8 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [DDL during an upgrade made a proxy refuse valid upserts](bug-upgrade-drops-write-rules.md)
 - [A failover or a repeated `restart` during an upgrade stopped a shard](bug-upgrade-promotes-old-agent.md)
 - [An upsert proposed another row's shard key](bug-upsert-proposes-other-shard-key.md)
+- [An upsert acted on a move's copy beside the holder of its key](bug-upsert-resolves-against-duplicate-copy.md)
+- [An upsert stored a row with another row's shard key](bug-upsert-stores-other-shard-key.md)
 - [A subquery in an upsert saw the statement's earlier rows](bug-upsert-subquery-sees-earlier-rows.md)
 - [An upsert during a move updated the outdated copy, and was lost](bug-upsert-updates-outdated-copy.md)
 - [A server's setting could change what a function's names mean](bug-variable-conflict-setting.md)

@@ -33,7 +33,7 @@ Raising the head's priority instead was rejected: a first part would then take a
 | The case, at 70% of each run's ceiling | 9,636 errors at 57,999 | None at 61,495, and none at 66,986 |
 | `shard add` at 83%, with and without ADD COLUMN (K21) | Not run | No error. The slowest transfer took 6.5 s and 1.0 s, the slowest write of one order 1.1 s and 0.4 s |
 
-**Not reproduced.** K21, K23 and K33 were seen on 64 machines, and that size has not been run again. While a backlog drains, pages fall back to cuts, which halve the throughput for seconds.
+**Not reproduced.** K21, K23 and K33 were seen on 64 machines, and that size has not been run again. While a backlog drained, pages fell back to cuts, which halved the throughput for seconds; [that is fixed](bug-overload-outlasts-slow-shard.md#the-second-cause).
 
 **Tests.** `FullPoolTest`, whose three tests failed without these fixes. `OverloadDetectorTest.gracePeriodBeginsWhenCompilationEnds` and `ConcurrencyLimiterTest.letsTheBacklogOfAColdStartDrain` use simulated time.
 The case itself needs an idle host, and is not part of CI.
