@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
@@ -174,8 +175,7 @@ final class IndexBuilder {
         index.unique()
             && catalog
                 .findTable(name)
-                .filter(
-                    table -> table.isDistributed() && !index.columns().contains(table.shardKey()))
+                .filter(Table::isDistributed)
                 .isPresent();
     return Futures.mapConcurrently(
         mayBeGlobal ? catalog.shardIds() : List.<Integer>of(),

@@ -339,7 +339,7 @@ class DdlTest {
         Connection holder = cluster.openConnection(0);
         Connection writer = cluster.openConnection(0)) {
       Sql.executeSql(shard, "BEGIN", "LOCK kiloshard.catalog IN EXCLUSIVE MODE");
-      build = startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON filled (v)");
+      build = startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON filled (v) INCLUDE (k)");
       Polling.waitUntil(
           "the shards have built their indexes",
           () ->
