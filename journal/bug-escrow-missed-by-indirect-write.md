@@ -11,7 +11,11 @@
 | A reference write that cascades to the row, and a write or lock beside a partitioned table | Their written tables were unknown, and such writes do not wait | The planner flags those that are known to reach an escrow table |
 | A FETCH that calls a VOLATILE function, or locks the row | Only statements applied reservations | A fetch does too |
 
-**Cost.** Those statements wait for all reservations in their buckets.
+**Cost.** Those statements wait for all reservations of those tables in their buckets.
+
+**Regression.** At first they waited for every escrow table, and a model tester got `40P01` between transactions that shared none (`escrow_unrelated_deadlock`). The wait now covers only the tables that the statement reads
+(`referenceDeleteWaitsForNoReservationOfAnUnrelatedTable`). Those are unknown if it calls a function that reads tables, or cascades to a partitioned table or one with a trigger. Such a statement does not wait, as before,
+and a reservation that no longer fits gets `40001`.
 
 **Damage.** The column is off by the transaction's own increment. Nothing marks such rows.
 

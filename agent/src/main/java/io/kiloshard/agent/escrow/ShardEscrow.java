@@ -172,7 +172,7 @@ public final class ShardEscrow {
     for (Writer writer : writers.values()) {
       PendingStatement statement = writer.statement;
       if ((writer.hasStarted || includesWaiting)
-          && row.isReachedBy(statement, statement.getWrittenFootprint())) {
+          && mayWriteRow(statement, statement.getWrittenFootprint(), row)) {
         if (row.isNamedBy(statement)) {
           return writer;
         }
@@ -191,11 +191,21 @@ public final class ShardEscrow {
     var written = statement.getWrittenFootprint();
     var reached = new ArrayList<EscrowRow>();
     for (EscrowRow row : rows.values()) {
-      if (row.isReachedBy(statement, written)) {
+      if (mayWriteRow(statement, written, row)) {
         reached.add(row);
       }
     }
     return reached;
+  }
+
+  /** A {@link Writer} of rows whose written tables are unknown has its escrow tables among those it reads. */
+  private static boolean mayWriteRow(PendingStatement statement, Footprint written, EscrowRow row) {
+    Effects effects = statement.profile.statement.effects();
+    return row.isReachedBy(statement, written)
+        && (effects.writtenTables() != null
+            || statement.getAccess().changesCatalog()
+            || effects.hasFlag(Effects.Flag.LOCKS_TABLES)
+            || effects.mayRead(row.key.table()));
   }
 
   private Signal createSignal() {

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.catalog.TableName;
+import java.util.stream.Stream;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
@@ -233,9 +235,16 @@ final class ModifyReferenceOperator implements Operator {
     var statement =
         ShardStatement.ofTableWrite(
             table, plan.formatApplySql(rowCount), new int[rowCount * plan.getColumnCount()]);
-    return homeStatement.effects().hasFlag(Effects.Flag.LOCKS_ESCROW_TABLES)
-        ? statement.withEffects(statement.effects().withFlags(Effects.Flag.LOCKS_ESCROW_TABLES))
-        : statement;
+    Effects home = homeStatement.effects();
+    Effects effects = statement.effects();
+    if (!home.hasFlag(Effects.Flag.LOCKS_ESCROW_TABLES) || home.writtenTables() == null || effects.readTables() == null) {
+      return statement;
+    }
+    // The agent waits only for the reservations of the tables that are read.
+    List<TableName> readTables =
+        Stream.concat(effects.readTables().stream(), home.writtenTables().stream()).distinct().toList();
+    return statement.withEffects(
+        new Effects(readTables, effects.writtenTables(), effects.flags()).withFlags(Effects.Flag.LOCKS_ESCROW_TABLES));
   }
 
   private void checkRowCounts(ShardCall call, List<Result> replies) {

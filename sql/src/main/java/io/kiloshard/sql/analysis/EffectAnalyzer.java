@@ -113,7 +113,8 @@ public final class EffectAnalyzer {
     if (dependsOnAnyTable(tokens, names)) {
       flags.add(Effects.Flag.DEPENDS_ON_ANY_TABLE);
     }
-    if (!isReadOnly && needsEscrowFlag()) {
+    // Without its read tables, a statement would wait for the reservations of unrelated ones.
+    if (!isReadOnly && !reach.hasUnknownChecks && !analysis.routineCalls().readsTables() && needsEscrowFlag()) {
       flags.add(Effects.Flag.LOCKS_ESCROW_TABLES);
     }
     if (analysis.routineCalls().readsTables()) {
@@ -184,7 +185,6 @@ public final class EffectAnalyzer {
             .flatMap(name -> analysis.catalog().findTable(name).stream())
             .anyMatch(table -> !table.escrowColumns().isEmpty())
         && (findWrittenTables() == null
-            || analysis.routineCalls().writesTables()
             || analysis.writes().stream()
                 .map(Block::findWrittenTable)
                 .anyMatch(table -> table != null && table.kind() == Table.Kind.REFERENCE));

@@ -431,6 +431,17 @@ class EscrowTest {
   }
 
   @Test
+  void referenceDeleteWaitsForNoReservationOfAnUnrelatedTable() throws SQLException {
+    createParts();
+    for (int id = 1; id <= 8; id++) {
+      takeStock(first, id, 1);
+    }
+    executeSql(autocommit, "SET lock_timeout = '5s'");
+
+    assertThat(executeUpdate(autocommit, "DELETE FROM escrow_groups")).isOne();
+  }
+
+  @Test
   void volatileFunctionOfAnOpenCursorSeesALaterReservation() throws SQLException {
     createParts();
     executeSql(
