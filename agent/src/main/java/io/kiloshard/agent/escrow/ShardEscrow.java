@@ -198,7 +198,10 @@ public final class ShardEscrow {
     return reached;
   }
 
-  /** A {@link Writer} of rows whose written tables are unknown has its escrow tables among those it reads. */
+  /**
+   * A {@link Writer} of rows whose written tables are unknown has its escrow tables among those it
+   * reads.
+   */
   private static boolean mayWriteRow(PendingStatement statement, Footprint written, EscrowRow row) {
     Effects effects = statement.profile.statement.effects();
     return row.isReachedBy(statement, written)

@@ -1,8 +1,7 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.catalog.TableName;
-import java.util.stream.Stream;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs a {@link ModifyReferenceNode}. */
 final class ModifyReferenceOperator implements Operator {
@@ -237,14 +237,19 @@ final class ModifyReferenceOperator implements Operator {
             table, plan.formatApplySql(rowCount), new int[rowCount * plan.getColumnCount()]);
     Effects home = homeStatement.effects();
     Effects effects = statement.effects();
-    if (!home.hasFlag(Effects.Flag.LOCKS_ESCROW_TABLES) || home.writtenTables() == null || effects.readTables() == null) {
+    if (!home.hasFlag(Effects.Flag.LOCKS_ESCROW_TABLES)
+        || home.writtenTables() == null
+        || effects.readTables() == null) {
       return statement;
     }
     // The agent waits only for the reservations of the tables that are read.
     List<TableName> readTables =
-        Stream.concat(effects.readTables().stream(), home.writtenTables().stream()).distinct().toList();
+        Stream.concat(effects.readTables().stream(), home.writtenTables().stream())
+            .distinct()
+            .toList();
     return statement.withEffects(
-        new Effects(readTables, effects.writtenTables(), effects.flags()).withFlags(Effects.Flag.LOCKS_ESCROW_TABLES));
+        new Effects(readTables, effects.writtenTables(), effects.flags())
+            .withFlags(Effects.Flag.LOCKS_ESCROW_TABLES));
   }
 
   private void checkRowCounts(ShardCall call, List<Result> replies) {

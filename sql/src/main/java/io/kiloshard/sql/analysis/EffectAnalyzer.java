@@ -114,7 +114,10 @@ public final class EffectAnalyzer {
       flags.add(Effects.Flag.DEPENDS_ON_ANY_TABLE);
     }
     // Without its read tables, a statement would wait for the reservations of unrelated ones.
-    if (!isReadOnly && !reach.hasUnknownChecks && !analysis.routineCalls().readsTables() && needsEscrowFlag()) {
+    if (!isReadOnly
+        && !reach.hasUnknownChecks
+        && !analysis.routineCalls().readsTables()
+        && needsEscrowFlag()) {
       flags.add(Effects.Flag.LOCKS_ESCROW_TABLES);
     }
     if (analysis.routineCalls().readsTables()) {
