@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -172,11 +172,7 @@ final class IndexBuilder {
   private CompletableFuture<?> excludeVacuum(
       CatalogAccess access, Catalog catalog, TableName name) {
     boolean mayBeGlobal =
-        index.unique()
-            && catalog
-                .findTable(name)
-                .filter(Table::isDistributed)
-                .isPresent();
+        index.unique() && catalog.findTable(name).filter(Table::isDistributed).isPresent();
     return Futures.mapConcurrently(
         mayBeGlobal ? catalog.shardIds() : List.<Integer>of(),
         shardId ->
