@@ -1,5 +1,7 @@
 package io.kiloshard.tests.fault;
 
+import org.junit.jupiter.api.Tag;
+import io.kiloshard.tests.harness.TimeBounds;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -137,6 +139,7 @@ class HostCrashTest {
   }
 
   @Test
+  @Tag(TimeBounds.TAG)
   void refusesSnapshotOfAWholeHostThatWasIdle() throws Exception {
     // The agent makes one more mark within 2 s of the last write, and saves it within 1 s.
     Thread.sleep(3500);
@@ -151,6 +154,7 @@ class HostCrashTest {
           connection, "UPDATE accounts SET balance = balance WHERE account_id = " + ACCOUNT_IDS[0]);
       agent.destroyForcibly();
     }
+    agent.onExit().get();
     cluster.crashNode("proxy-0");
     DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(agentName));
     OldDisks.restoreDisk(cluster, "shard-0", oldCopy);
