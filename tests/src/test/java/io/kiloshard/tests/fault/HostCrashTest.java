@@ -1,7 +1,5 @@
 package io.kiloshard.tests.fault;
 
-import org.junit.jupiter.api.Tag;
-import io.kiloshard.tests.harness.TimeBounds;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -16,6 +14,7 @@ import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.MetadataRecords;
 import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TimeBounds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
