@@ -20,3 +20,7 @@ and a reservation that no longer fits gets `40001`.
 **Damage.** The column is off by the transaction's own increment. Nothing marks such rows.
 
 **Tests.** `EscrowTest.reservationPrecedesItsTransactionsIndirectWrite`, `indirectWriteWaitsForAReservation` and `volatileFunctionOfAnOpenCursorSeesALaterReservation`.
+
+**The home shard.** The test failed in one full run, after earlier tests had moved buckets. None of its four keys was on the home shard otherwise.
+There, a reference write is addressed to bucket 0, so it waited for no reservation in other buckets. It now reaches all buckets, and the test has twelve keys.
+`EscrowTest.deleteThatAlsoCascadesToPartitionsWaitsForAReservation` is the expected failure for the writes that still do not wait.

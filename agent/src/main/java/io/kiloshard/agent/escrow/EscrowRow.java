@@ -4,6 +4,7 @@ import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.RowKey;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.Comparator;
@@ -60,6 +61,11 @@ final class EscrowRow {
 
   /** Whether the part {@code accessed} of the footprint of {@code statement} can have this row. */
   boolean isReachedBy(PendingStatement statement, Footprint accessed) {
+    Effects effects = statement.profile.statement.effects();
+    if (effects.hasFlag(Effects.Flag.LOCKS_ESCROW_TABLES) && effects.writtenTables() != null) {
+      // A reference write is sent to the home bucket, but its actions reach all buckets.
+      return accessed.tables().intersects(footprint.tables());
+    }
     RowKey other = statement.findRowKey();
     return other != null
             && other.table().equals(key.table())

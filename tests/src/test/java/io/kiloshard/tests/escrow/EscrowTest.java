@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EscrowTest {
   private static final String TAKE = "UPDATE escrow_stock SET n = n - ? WHERE id = ? AND n >= ?";
@@ -422,12 +423,27 @@ class EscrowTest {
   void indirectWriteWaitsForAReservation(String write) throws SQLException {
     createParts();
     executeSql(autocommit, "SET lock_timeout = 100");
-    for (int key = 1; key <= 4; key++) {
+    for (int key = 1; key <= 12; key++) {
       executeSql(first, DECREMENT_PART.formatted(key));
 
       assertSqlState("55P03", autocommit, write.formatted(key));
       first.commit();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-escrow-missed-by-indirect-write.md",
+      withExceptions = AssertionError.class)
+  void deleteThatAlsoCascadesToPartitionsWaitsForAReservation() throws SQLException {
+    createParts();
+    executeSql(
+        autocommit,
+        "ALTER TABLE escrow_logs ADD group_id int REFERENCES escrow_groups ON DELETE CASCADE",
+        "SET lock_timeout = 100");
+    executeSql(first, DECREMENT_PART.formatted(1));
+
+    assertSqlState("55P03", autocommit, "DELETE FROM escrow_groups");
   }
 
   @Test
@@ -468,8 +484,8 @@ class EscrowTest {
         "CREATE TABLE escrow_logs (k int) PARTITION BY LIST (k) WITH (shard_key = 'k')",
         "CREATE TABLE escrow_other_logs PARTITION OF escrow_logs DEFAULT",
         "INSERT INTO escrow_groups VALUES (1)",
-        "INSERT INTO escrow_logs SELECT generate_series(1, 4)",
-        "INSERT INTO escrow_parts SELECT k, id, 10, nullif(id - 1, 0), 1, id FROM generate_series(1, 4) k, generate_series(1, 2) id");
+        "INSERT INTO escrow_logs SELECT generate_series(1, 12)",
+        "INSERT INTO escrow_parts SELECT k, id, 10, nullif(id - 1, 0), 1, id FROM generate_series(1, 12) k, generate_series(1, 2) id");
   }
 
   private static Void buyCarts(Connection connection, Random random) throws SQLException {
