@@ -224,6 +224,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Ordinary statements of ORMs were refused](bug-orm-statements-refused.md)
 - [An outer join lost its unmatched rows](bug-outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bug-overload-outlasts-slow-shard.md)
+- [A busy agent reported too few CPUs](bug-pinned-agent-reports-few-cpus.md)
 - [A query with several statements reported 25P02 for a valid one](bug-pipeline-reports-wrong-error.md)
 - [A primary had a promotable standby and no read lease](bug-primary-without-lease.md)
 - [`locale set` failed with internal TLS, under root](bug-private-file-owner-race.md)

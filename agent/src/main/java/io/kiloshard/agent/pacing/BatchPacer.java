@@ -2,6 +2,7 @@ package io.kiloshard.agent.pacing;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.LoopPinner;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -140,11 +141,7 @@ public final class BatchPacer {
         new BatchPacer(
             TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BATCH_MAX_INTERVAL_MICROS)),
             config.getInt(Setting.BATCH_TARGET_CPU_PERCENT) / 100.0,
-            Math.max(
-                1,
-                Runtime.getRuntime().availableProcessors()
-                    / CPUS_PER_REPORT_PERMIT
-                    / hostLoopCount));
+            Math.max(1, LoopPinner.CPU_COUNT / CPUS_PER_REPORT_PERMIT / hostLoopCount));
     if (CpuSampler.isSupported()) {
       var sampler = new CpuSampler();
       loop.scheduleWithFixedDelay(

@@ -3,6 +3,7 @@ package io.kiloshard.agent.pacing;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.shard.ShardCapacity;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -35,7 +36,7 @@ public final class CapacityProbe {
 
   private final ShardRuntime runtime;
   private volatile ShardCapacity capacity =
-      new ShardCapacity(Runtime.getRuntime().availableProcessors(), List.of(), 0, null);
+      new ShardCapacity(LoopPinner.CPU_COUNT, List.of(), 0, null);
   private volatile boolean isRunning;
   private long lastProbeNanos = Long.MIN_VALUE;
 

@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class LoopPinner {
   public static final int NO_CPU = -1;
 
+  /**
+   * The CPUs of this process. The JVM's own figure follows the calling thread's affinity, so it is
+   * read before any loop is pinned.
+   */
+  public static final int CPU_COUNT = Runtime.getRuntime().availableProcessors();
+
   /** With fewer, the unused part of a loop's CPU is too large a share of the host. */
   private static final int MIN_CPU_COUNT = 8;
 
@@ -35,11 +41,10 @@ public final class LoopPinner {
   }
 
   public static boolean isHostSuitable() {
-    int cpuCount = Runtime.getRuntime().availableProcessors();
     // Under a CPU quota, other containers use the same CPUs.
     return Epoll.isAvailable()
-        && cpuCount >= MIN_CPU_COUNT
-        && cpuCount == CpuAffinity.getProcessCpus().cardinality();
+        && CPU_COUNT >= MIN_CPU_COUNT
+        && CPU_COUNT == CpuAffinity.getProcessCpus().cardinality();
   }
 
   /** Returns a pinner that never pins unless {@code isEnabled} and the host is suitable. */

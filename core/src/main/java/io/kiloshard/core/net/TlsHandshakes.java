@@ -1,5 +1,6 @@
 package io.kiloshard.core.net;
 
+import io.kiloshard.core.cpu.LoopPinner;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,7 +18,7 @@ public final class TlsHandshakes {
   public static final TlsHandshakes SHARED =
       new TlsHandshakes(
           Executors.newFixedThreadPool(
-              Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
+              Math.ceilDiv(LoopPinner.CPU_COUNT, 2),
               Thread.ofPlatform().name("tls-handshake-", 0).daemon().factory()));
 
   private final Executor threads;
