@@ -68,19 +68,24 @@ final class CommitOrderCheck {
 
   /** Tests whether the rows of {@code read} have had no commit since the first call. */
   CompletableFuture<Boolean> probeShard(Read read) {
+    return sendProbe(session, read)
+        .thenApply(
+            reply ->
+                reply instanceof ShardReply.Completed completed
+                    && precedesStart(completed.quietNanos()));
+  }
+
+  /** Sends a query that reads no rows, but passes the fences on those of {@code read}. */
+  static CompletableFuture<ShardReply> sendProbe(SessionGateway session, Read read) {
     var call =
         new ShardCall(
             PROBE.withEffects(
                 new Effects(read.effects().readTables(), read.effects().writtenTables(), Set.of())),
             Parameters.EMPTY);
     return Futures.callSafely(
-            () ->
-                new Dispatcher(session, null, session.getSettings(), null)
-                    .sendOnce(read.shardId(), read.buckets(), call))
-        .thenApply(
-            reply ->
-                reply instanceof ShardReply.Completed completed
-                    && precedesStart(completed.quietNanos()));
+        () ->
+            new Dispatcher(session, null, session.getSettings(), null)
+                .sendOnce(read.shardId(), read.buckets(), call));
   }
 
   boolean precedesStart(long ageNanos) {

@@ -466,13 +466,22 @@ final class Dispatcher {
       case NotExecuted refusal when refusal.reason() == Reason.STALE_CATALOG ->
           reloadCatalog(shardId, buckets);
       case NotExecuted refusal when refusal.reason() == Reason.SNAPSHOT_LOST ->
-          throw readScope != null
-              ? new ReadConflictException()
-              : new SqlException(
-                  SqlState.SERIALIZATION_FAILURE,
-                  "the transaction's snapshot lacks these rows, because their bucket moved or a shard was unavailable");
+          throw recordLostSnapshot(shardId, buckets);
       default -> waitForShard(shardId, buckets);
     };
+  }
+
+  private SqlException recordLostSnapshot(int shardId, BucketSet buckets) {
+    if (readScope == null) {
+      return new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the transaction's snapshot lacks these rows, because their bucket moved or a shard was unavailable");
+    }
+    if (readScope.cutId() != 0 && lastCall != null) {
+      statement.refusedCutRead =
+          new CommitOrderCheck.Read(shardId, buckets, lastCall.statement().effects());
+    }
+    return new ReadConflictException();
   }
 
   private CompletableFuture<Void> followRedirect(

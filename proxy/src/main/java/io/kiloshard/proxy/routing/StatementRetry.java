@@ -4,6 +4,7 @@ import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transaction.Transaction;
@@ -118,11 +119,30 @@ final class StatementRetry<T> {
   private CompletableFuture<T> repeatAttempt(
       StatementState statement, SqlException error, @Nullable ReadPlan plan) {
     return undoAttempt(statement, error)
+        .thenCompose(_ -> passFences(statement))
         .thenCompose(
             _ ->
                 statement.cancellation != null
                     ? CompletableFuture.failedFuture(statement.cancellation)
                     : runAttempt(plan));
+  }
+
+  /**
+   * A cut omits the rows of a prepared part whose decision shard is unreachable, and so would the
+   * next one. This waits for that part as a read of the current state does, or fails with 53300.
+   */
+  private CompletableFuture<Void> passFences(StatementState statement) {
+    CommitOrderCheck.Read read = statement.refusedCutRead;
+    return read == null
+        ? CompletableFuture.allOf()
+        : CommitOrderCheck.sendProbe(session, read)
+            .thenAccept(
+                reply -> {
+                  if (reply instanceof ShardReply.Failed(SqlException error)
+                      && error.hasSqlState(SqlState.OVERLOADED)) {
+                    throw error;
+                  }
+                });
   }
 
   /**

@@ -45,6 +45,9 @@ final class StatementState {
 
   @Nullable SqlException cancellation;
 
+  /** A call that its shard could not serve from the attempt's cut. */
+  CommitOrderCheck.@Nullable Read refusedCutRead;
+
   /** Completes once validation has rejected a write, so that the others need not wait for rows. */
   final CompletableFuture<Void> rejection = new CompletableFuture<>();
 

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -52,6 +53,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag(TimeBounds.TAG)
 class InterruptedCommitTest {
   private static final int ROW_COUNT = 40;
+  private static final String COUNT_HELD_ROWS = "SELECT count(*) FROM interrupted WHERE held";
 
   private final TestCluster cluster = TestCluster.getShared();
   private final EventLoopGroup group = Transport.createEventLoopGroup("coordinator", 1);
@@ -222,6 +224,66 @@ class InterruptedCommitTest {
     }
   }
 
+  @Test
+  void readOfACutWaitsForAnUnreachableDecisionShard() throws Exception {
+    requireCutForCount();
+    long earlierCutCount = readCutCount();
+    var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
+    List<TableName> tables = List.of(new TableName("public", "interrupted"));
+    updateAllShards(id, new Effects(tables, tables, Set.of()));
+    sendStepToAllShards(id, Step.PREPARE);
+    CompletableFuture<String> read;
+    try {
+      assertThat(Sql.tryExecuteSql(connection, COUNT_HELD_ROWS)).isEqualTo(SqlState.OVERLOADED);
+      assertThat(readCutCount()).isGreaterThan(earlierCutCount);
+
+      read = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(connection, COUNT_HELD_ROWS));
+      Thread.sleep(1000);
+    } finally {
+      sendStepToAllShards(id, Step.ROLLBACK_PREPARED);
+    }
+
+    assertThat(read.join()).isEqualTo("success");
+  }
+
+  /** After a conflict with a commit, the next executions of {@link #COUNT_HELD_ROWS} read a cut. */
+  private void requireCutForCount() throws Exception {
+    long earlierCutCount = readCutCount();
+    var isStopped = new AtomicBoolean();
+    // The cuts of the writer's proxy are not counted.
+    try (Connection writer = cluster.openConnection(1)) {
+      var writes =
+          CompletableFuture.runAsync(
+              () -> {
+                while (!isStopped.get()) {
+                  Sql.tryExecuteSql(writer, "UPDATE interrupted SET held = held");
+                }
+              });
+      try {
+        waitUntil(
+            "the query reads a cut",
+            () -> {
+              for (int index = 0; index < 10; index++) {
+                countHeldRows();
+              }
+              return readCutCount() > earlierCutCount;
+            });
+      } finally {
+        isStopped.set(true);
+        writes.join();
+      }
+    }
+  }
+
+  private long readCutCount() throws Exception {
+    return cluster
+        .readMetrics("proxy-0")
+        .lines()
+        .filter(line -> line.startsWith("kiloshard_proxy_statement_cuts"))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
+  }
+
   /** The step names a decision shard that never answers. */
   private void sendStepToAllShards(TransactionId id, Step step) {
     for (int shardId : client.getView().getCatalog().shardIds()) {
@@ -303,7 +365,7 @@ class InterruptedCommitTest {
   }
 
   private long countHeldRows() throws SQLException {
-    return Sql.queryLong(connection, "SELECT count(*) FROM interrupted WHERE held");
+    return Sql.queryLong(connection, COUNT_HELD_ROWS);
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> task) {
