@@ -688,6 +688,52 @@ class UserExpressionMoveTest {
     Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
   }
 
+  /** Steady writes of both kinds restart every attempt. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-reference-action-changes-moved-rows.md",
+      withExceptions = AssertionError.class)
+  void attemptOutlastsADeleteThatOverlapsTheChangeOfAForeignKey() throws Exception {
+    createCascadingTables();
+
+    moveBesideAction(
+            () ->
+                Sql.executeSql(
+                    connection,
+                    "UPDATE parents SET category = 2",
+                    "DELETE FROM categories WHERE id = 1"))
+        .join();
+    Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
+
+    assertThat(readNewLog()).doesNotContain("overlapped the update of a moving row");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-row-text-exceeds-limit.md",
+      withExceptions = AssertionError.class)
+  void movesABitStringWhoseTextExceedsOneGigabyte() throws Exception {
+    // The text has a character for each of the 13 * 83,886,080 bits.
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE bitmaps (id int PRIMARY KEY, bits varbit)",
+        "INSERT INTO bitmaps VALUES (1, '')");
+    Sql.executeSql(
+        connection, "UPDATE bitmaps SET bits = bits" + " || id::bit(83886080)".repeat(13));
+
+    CompletableFuture<?> move = startMove();
+    try {
+      Polling.waitUntil(
+          "the move ends or fails", () -> move.isDone() || readNewLog().contains("The move from"));
+
+      assertThat(readNewLog()).doesNotContain("invalid memory alloc request size");
+    } finally {
+      Sql.executeSql(connection, "DROP TABLE bitmaps");
+      move.join();
+      Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
+    }
+  }
+
   @Test
   void referenceActionOnTheTargetDeletesNoChildOfAReplacedParent() throws Exception {
     createCascadingTables();
