@@ -24,3 +24,7 @@ Any DDL restarts the moves of the third case. During a move, an action's real er
 **Damage.** Nothing records it. It needs a move during which a row of a reference table with an action was deleted; a backup from before the move has the rows.
 
 **Tests.** `UserExpressionMoveTest.referenceAction*` and `attemptOutlasts*`.
+
+**Still open.** Steady deletes beside steady changes of a foreign key restart every attempt (`attemptOutlastsADeleteThatOverlapsTheChangeOfAForeignKey`, expected to fail).
+An attempt at a fix copied all tables that an action can reach again, instead of restarting. With 1,000 parents and as many children, the move ended in 4 s. With 300,000 it had not ended after 60 s either, and
+its cutovers held the writes three times for 0.9 s, which the restarts never did. It was undone. A fix must copy only the descendants of the changed rows, which needs their keys at every level.

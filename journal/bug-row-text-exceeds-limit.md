@@ -18,4 +18,4 @@ reads and removes. The checksums use the digest of a string above 64 kB.
 **Limits.** Logical decoding still uses text, so a write of such a value restarts the attempt, whose next snapshot has it. A value of another type has no length that can be read without its text,
 and gets no chunks. `pg_dump` fails on the same rows.
 
-**Test.** `InterruptedMembershipTest.movesARowWhoseTextExceedsOneGigabyte`.
+**Tests.** `InterruptedMembershipTest.movesARowWhoseTextExceedsOneGigabyte`. `UserExpressionMoveTest.movesABitStringWhoseTextExceedsOneGigabyte` is expected to fail.
