@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.QueryIds;
@@ -15,6 +16,7 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.Futures;
@@ -49,6 +51,10 @@ public final class SessionGateway extends RoutingGateway {
   public static final ShardCall APPLY_SETTINGS =
       ShardCall.ofText(ShardStatement.Access.READ, "SELECT WHERE false")
           .withEffects(Effects.READS_SETTINGS);
+
+  private static final ShardCall FIRE_DEFERRED_EVENTS =
+      ShardCall.ofText(ShardStatement.Access.WRITE, "SET CONSTRAINTS ALL IMMEDIATE")
+          .withWriteScope(WriteScope.EMPTY);
 
   private final ShardClient client;
   private final long sessionId;
@@ -287,6 +293,28 @@ public final class SessionGateway extends RoutingGateway {
                     .map(Table::name)
                     .toList()),
             expected);
+  }
+
+  /** Returns the shards on which the transaction may have queued deferred checks or triggers. */
+  public List<Integer> listShardsWithDeferredEvents() {
+    Transaction current = transaction;
+    if (current == null || !current.hasWritten()) {
+      return List.of();
+    }
+    TableSet tables =
+        client.getService(DeferrableTables.class, _ -> new DeferrableTables()).find(getCatalog());
+    return getCatalog().shardIds().stream()
+        .filter(id -> current.hasWrittenInReadWriteMode(id) && current.hasWritten(id, tables))
+        .toList();
+  }
+
+  /**
+   * Runs the deferred checks and triggers under the current settings. The end of the savepoint
+   * undoes READ ONLY, so that each part can still store a decision.
+   */
+  public CompletableFuture<List<Result>> fireDeferredEvents() {
+    return runInSavepoint(
+        () -> executeOnShards(listShardsWithDeferredEvents(), FIRE_DEFERRED_EVENTS));
   }
 
   /** Returns the portals that the current statement has left open so far. */

@@ -67,8 +67,7 @@ public final class Session implements QueryContext {
     this.client = client;
     this.gateway = gateway;
     this.settings = settings;
-    transaction =
-        new TransactionBlock(gateway, settings, portals, client, this::applyCommitSettings);
+    transaction = new TransactionBlock(gateway, settings, portals, client, this::prepareCommit);
     knownOids = new KnownOids(gateway, client);
     advisoryLocks = new AdvisoryLocks(services.shardClient(), client);
     memoryAccount = services.resultMemory().createAccount();
@@ -350,6 +349,15 @@ public final class Session implements QueryContext {
 
     return advisoryLocks.runIfLocksHeld(
         () -> retryOnStaleCatalog(retryIndex -> startAttempt(attempt, retryIndex), 0));
+  }
+
+  private CompletableFuture<?> prepareCommit() {
+    return applyCommitSettings()
+        .thenCompose(
+            _ ->
+                transaction.isReadOnly() && !gateway.listShardsWithDeferredEvents().isEmpty()
+                    ? runStatement(gateway::fireDeferredEvents)
+                    : CompletableFuture.completedFuture(null));
   }
 
   /** A deferred trigger runs with the settings of its shard's last statement. */

@@ -302,9 +302,17 @@ public final class TransactionBlock {
     // An error from here on ends the transaction instead of leaving it failed.
     state = State.IMPLICIT;
     return portalsClosed
+        .thenCompose(_ -> releaseReadOnlySavepoints())
         .thenCompose(_ -> commitPreparation.get())
         .thenCompose(_ -> gateway.commit())
         .thenRun(this::finishCommit);
+  }
+
+  /** As in PostgreSQL, deferred triggers run in the access mode from before the open savepoints. */
+  private CompletableFuture<Void> releaseReadOnlySavepoints() {
+    return isReadOnly && !savepoints.isEmpty() && !savepoints.getFirst().isReadOnly()
+        ? releaseSavepointAt(0)
+        : CompletableFuture.allOf();
   }
 
   private void finishCommit() {
@@ -353,7 +361,10 @@ public final class TransactionBlock {
   }
 
   private CompletableFuture<Void> releaseSavepoint(String name) {
-    int index = findSavepoint("RELEASE SAVEPOINT", name);
+    return releaseSavepointAt(findSavepoint("RELEASE SAVEPOINT", name));
+  }
+
+  private CompletableFuture<Void> releaseSavepointAt(int index) {
     Savepoint savepoint = savepoints.get(index);
     isReadOnly = savepoint.isReadOnly();
     savepoints.subList(index, savepoints.size()).clear();

@@ -102,7 +102,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-transaction-modes.md", withExceptions = AssertionError.class)
   void readOnlyModeRejectsTheWriteOfADeferredTrigger() throws SQLException, IOException {
     schema.executeOnBoth(
         "CREATE TABLE visits (id int)",
