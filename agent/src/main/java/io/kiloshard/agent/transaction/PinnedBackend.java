@@ -76,6 +76,7 @@ final class PinnedBackend {
   private boolean acquiring;
   private boolean needsReset;
   private boolean hasImportedSnapshot;
+  private boolean hasRunQuery;
   private boolean hasWritten;
   private boolean hasRunDdl;
   private boolean hasInheritedSearchPath;
@@ -291,6 +292,7 @@ final class PinnedBackend {
     lease.portals().discardAllRows();
     lease = null;
     hasImportedSnapshot = false;
+    hasRunQuery = false;
     if (backend.isInTransaction()) {
       if (hasRunDdl) {
         // No reset removes the custom parameters that a refused function definition has named.
@@ -364,6 +366,7 @@ final class PinnedBackend {
     return participation != null
         && participation.isolation() != Isolation.READ_COMMITTED
         && !hasImportedSnapshot
+        && !hasRunQuery
         && statement.profile.statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES);
   }
 
@@ -420,6 +423,7 @@ final class PinnedBackend {
     } else if (isLockBeforeImport(statement)) {
       current.settings().appendChangesForLock(commands, statement.request.settings());
     } else {
+      hasRunQuery = true;
       current.settings().appendChanges(commands, statement.request.settings());
     }
     isReport = statement.isReport;

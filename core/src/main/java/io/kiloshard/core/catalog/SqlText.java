@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -12,7 +13,14 @@ public final class SqlText {
   /** PostgreSQL truncates an identifier to 63 bytes, at the start of a character. */
   private static final int MIN_TRUNCATED_NAME_BYTES = 60;
 
+  private static final Pattern LIST_ELEMENT = Pattern.compile("(?:\"[^\"]*+\")++|[^,\\s]++");
+
   private SqlText() {}
+
+  /** Returns the elements of a valid {@code searchPath}, with their quotes. */
+  public static Stream<String> splitSearchPath(String searchPath) {
+    return LIST_ELEMENT.matcher(searchPath).results().map(MatchResult::group);
+  }
 
   /** Errs on the side of true. {@code text} is in lower case, and may have escaped identifiers. */
   public static boolean containsName(String text, String name) {

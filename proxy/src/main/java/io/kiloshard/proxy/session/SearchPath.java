@@ -94,7 +94,7 @@ final class SearchPath {
 
   private static CompletableFuture<List<String>> querySchemas(ShardGateway gateway) {
     // The query must see the transaction's own DDL, but must not take its snapshot.
-    return (gateway.hasWritten() ? gateway : gateway.withoutTransaction())
+    return (gateway.hasStagedCatalog() ? gateway : gateway.withoutTransaction())
         .executeOnAnyShard(LIST_SCHEMAS)
         .exceptionally(
             failure -> {

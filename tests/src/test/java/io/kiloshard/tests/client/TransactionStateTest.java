@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -409,5 +410,84 @@ class TransactionStateTest {
     assertThat(queryLong(rival, "SELECT sum(price) FROM state_seats")).isEqualTo(40);
     assertThat(queryLong(rival, "SELECT quantity FROM state_stock")).isEqualTo(9);
     executeSql(connection, "DROP TABLE state_stock");
+  }
+
+  /** COMMIT ends the open savepoints first, and with them their READ ONLY. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      DELETE FROM state_visits WHERE id = NEW.id | SET TRANSACTION READ ONLY                 | 25006   | 20
+      DELETE FROM state_visits WHERE id = NEW.id | SET TRANSACTION READ ONLY; SAVEPOINT step | 25006   | 20
+      DELETE FROM state_visits WHERE id = NEW.id | SAVEPOINT step; SET TRANSACTION READ ONLY | success | 40
+      PERFORM FROM state_visits WHERE id = NEW.id | SET TRANSACTION READ ONLY                | success | 40
+      """)
+  void deferredTriggerRunsInTheAccessModeOfTheCommit(
+      String triggerSql, String modeSql, String expectedOutcome, long expectedPriceSum)
+      throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE state_visits (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        "CREATE TABLE state_stock (id int PRIMARY KEY, quantity int) WITH (shard_key = 'id')",
+        "ALTER TABLE state_stock ALTER quantity SET (escrow = true)",
+        "INSERT INTO state_stock VALUES (1, 20)",
+        "CREATE FUNCTION state_visit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN NULL; END'"
+            .formatted(triggerSql),
+        "CREATE CONSTRAINT TRIGGER visit AFTER INSERT ON state_visits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION state_visit()");
+    try {
+      executeSql(
+          connection,
+          "BEGIN",
+          "UPDATE state_seats SET price = 2",
+          "UPDATE state_stock SET quantity = quantity + 20 WHERE id = 1",
+          "INSERT INTO state_visits SELECT generate_series(1, 20)",
+          modeSql);
+
+      assertThat(tryExecuteSql(connection, "COMMIT")).isEqualTo(expectedOutcome);
+      assertThat(queryLong(rival, "SELECT sum(price) FROM state_seats"))
+          .isEqualTo(expectedPriceSum);
+      assertThat(queryLong(rival, "SELECT quantity FROM state_stock")).isEqualTo(expectedPriceSum);
+    } finally {
+      executeSql(
+          connection,
+          "ROLLBACK",
+          "DROP TABLE state_visits, state_stock",
+          "DROP FUNCTION state_visit");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      SET LOCAL search_path = "State, ""Other", public                       | "State, ""Other".state_seats
+      SET LOCAL search_path = missing, state_other, public                   | state_other.state_seats
+      SET LOCAL ROLE kiloshard_application                                   | public.state_seats
+      """)
+  void lockBeforeTheSnapshotFollowsANewSearchPathOrRole(String settingSql, String expectedTable)
+      throws SQLException {
+    executeSql(
+        connection,
+        "CREATE SCHEMA \"State, \"\"Other\"",
+        "CREATE SCHEMA state_other",
+        "CREATE TABLE \"State, \"\"Other\".state_seats (id int)",
+        "CREATE TABLE state_other.state_seats (id int)");
+    try {
+      executeSql(
+          connection,
+          "BEGIN ISOLATION LEVEL REPEATABLE READ",
+          "LOCK public.state_seats IN ACCESS SHARE MODE",
+          settingSql,
+          "LOCK state_seats IN ROW SHARE MODE");
+      executeSql(rival, "UPDATE state_seats SET price = 2", "BEGIN");
+
+      assertSqlState("55P03", rival, "LOCK " + expectedTable + " IN EXCLUSIVE MODE NOWAIT");
+      assertThat(queryLong(connection, "SELECT sum(price) FROM public.state_seats")).isEqualTo(40);
+    } finally {
+      executeSql(rival, "ROLLBACK");
+      executeSql(connection, "ROLLBACK", "DROP SCHEMA \"State, \"\"Other\", state_other CASCADE");
+    }
   }
 }

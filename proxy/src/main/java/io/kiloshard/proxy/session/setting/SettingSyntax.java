@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.session.setting;
 
 import com.google.common.primitives.Ints;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.DurationSyntax;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,16 +17,11 @@ public final class SettingSyntax {
   private static final Pattern DATE_ORDER =
       Pattern.compile("(?i)ymd|dmy|mdy|euro|us|german|default");
 
-  private static final Pattern LIST_ELEMENT = Pattern.compile("(?:\"[^\"]*+\")++|[^,\\s]++");
-
   private SettingSyntax() {}
 
   /** Returns a valid {@code searchPath} without its {@code $user} elements. */
   static String removeUserSchema(String searchPath) {
-    return LIST_ELEMENT
-        .matcher(searchPath)
-        .results()
-        .map(MatchResult::group)
+    return SqlText.splitSearchPath(searchPath)
         .filter(element -> !element.equals("\"$user\"") && !element.equalsIgnoreCase("$user"))
         .collect(Collectors.joining(", "));
   }
