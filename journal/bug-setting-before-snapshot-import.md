@@ -8,6 +8,8 @@
 
 **Fix.** Before the import, a LOCK gets only its `lock_timeout`, by SET. The other settings follow with the first query.
 
-**Limit.** A change of `search_path` or the role between two such LOCKs still gives `40001`: it needs DISCARD PLANS, which takes a snapshot too.
+**`search_path` and the role.** A change of either between two such LOCKs still gave `40001`, because it was followed by DISCARD PLANS, which takes a snapshot too. A LOCK has no plan, so both now go by SET, and DISCARD PLANS waits for the first query.
+The new test also showed a wrong answer: with several schemas in the path, the proxy resolved them inside the transaction, which took its snapshot before the second LOCK. It now does that only after the transaction's own DDL.
 
 **Tests.** `ReferenceLockTest.repeatableReadWritesAfterLocksWithDifferentSettings`. `secondLockBeforeTheSnapshotObeysANewLockTimeout` guards the new path, and passed before it too.
+`TransactionStateTest.lockBeforeTheSnapshotFollowsANewSearchPathOrRole` covers `search_path` and the role.

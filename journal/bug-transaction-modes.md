@@ -9,5 +9,7 @@ get the mode for reads and LOCK, which cannot write, and a part that may have it
 
 **Tests.** `TransactionStateTest.setConstraintsTakesNoSnapshot` and `transactionCommitsItsWritesAfterBecomingReadOnly`.
 
-**Still open.** A model tester saw that a deferred trigger can write at COMMIT after SET TRANSACTION READ ONLY, where PostgreSQL gives `25006`. The commit's own bookkeeping needs a writable transaction.
-`OpenDifferencesTest.readOnlyModeRejectsTheWriteOfADeferredTrigger` is expected to fail.
+**Deferred triggers.** A model tester saw that a deferred trigger could write at COMMIT after SET TRANSACTION READ ONLY, where PostgreSQL gives `25006`. The part stayed writable for the commit's own bookkeeping.
+The proxy now first runs the deferred events of such a transaction in read-only mode, under a savepoint whose release makes the part writable again. A READ ONLY that was set inside an open savepoint ends with it, before the triggers.
+That costs three requests for each shard that has written a table with a deferrable constraint, and only in a transaction that became read-only after that write.
+The tests are `OpenDifferencesTest.readOnlyModeRejectsTheWriteOfADeferredTrigger` and `TransactionStateTest.deferredTriggerRunsInTheAccessModeOfTheCommit`.
