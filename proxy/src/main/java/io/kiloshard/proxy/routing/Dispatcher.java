@@ -494,6 +494,9 @@ final class Dispatcher {
         assignments.stream().anyMatch(assignment -> assignment.shardId() != shardId)
             && assignments.stream()
                 .allMatch(assignment -> routing.findShard(assignment.shardId()) != null);
+    if (hasNewRoute) {
+      retryState.recordRedirect(shardId);
+    }
     CompletableFuture<Void> routed =
         hasNewRoute && retryState.allowRetry()
             ? CompletableFuture.completedFuture(null)

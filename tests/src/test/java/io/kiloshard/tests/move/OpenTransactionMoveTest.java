@@ -2,20 +2,27 @@ package io.kiloshard.tests.move;
 
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.proxy.transport.RetryState;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 /** Transactions that overlap a cutover, in a cluster whose home shard is not its first member. */
 class OpenTransactionMoveTest {
@@ -34,7 +41,7 @@ class OpenTransactionMoveTest {
             .valueStream()
             .mapToInt(bucket -> bucket.asInt())
             .filter(bucket -> bucket != Buckets.HOME_BUCKET)
-            .limit(4)
+            .limit(5)
             .map(
                 bucket ->
                     IntStream.iterate(1, key -> key + 1)
@@ -80,7 +87,7 @@ class OpenTransactionMoveTest {
   }
 
   @Test
-  void cascadeThatIsOpenAtCutoverLeavesNoOrphan() throws Exception {
+  void cascadeThatIsOpenAtCutoverLeavesNoOrphan() throws Throwable {
     try (Connection connection = cluster.openConnection()) {
       moveDuringStatement(connection, keys[1], "DELETE FROM products WHERE id = 2");
       boolean isCommitted = tryExecuteSql(connection, "COMMIT").equals("success");
@@ -91,7 +98,7 @@ class OpenTransactionMoveTest {
   }
 
   @Test
-  void transactionThatCutoverAbortsDoesNotReadOnWithoutItsWrite() throws Exception {
+  void transactionThatCutoverAbortsDoesNotReadOnWithoutItsWrite() throws Throwable {
     try (Connection connection = cluster.openConnection()) {
       moveDuringStatement(
           connection, keys[2], "UPDATE copied_first SET balance = 70 WHERE id = " + keys[2]);
@@ -107,7 +114,7 @@ class OpenTransactionMoveTest {
   }
 
   @Test
-  void transactionThatCutoverAbortsDoesNotReadOnWithoutItsCascade() throws Exception {
+  void transactionThatCutoverAbortsDoesNotReadOnWithoutItsCascade() throws Throwable {
     String query = "SELECT count(*) FROM items WHERE buyer = " + keys[3];
     try (Connection connection = cluster.openConnection()) {
       moveDuringStatement(connection, keys[3], "DELETE FROM products WHERE id = 3");
@@ -118,9 +125,57 @@ class OpenTransactionMoveTest {
     }
   }
 
+  @Test
+  void writesFollowARedirectAfterWaitingLongerThanTheRetryTimeout() throws Throwable {
+    String update = "UPDATE copied_first SET balance = balance + 1 WHERE id = ?";
+    var commits = new ArrayList<Future<Boolean>>();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection holder = cluster.openConnection()) {
+      moveAfterAction(
+          keys[4],
+          () -> {
+            holder.setAutoCommit(false);
+            executeUpdate(holder, update, keys[4]);
+            for (int index = 0; index < 40; index++) {
+              Connection writer = cluster.openConnection();
+              commits.add(executor.submit(() -> commitSlowly(writer, update, keys[4])));
+            }
+            Thread.sleep(Duration.ofNanos(RetryState.TIMEOUT_NANOS));
+            holder.rollback();
+          });
+    }
+    int commitCount = 0;
+    for (Future<Boolean> commit : commits) {
+      commitCount += commit.get() ? 1 : 0;
+    }
+    try (Connection reader = cluster.openConnection()) {
+      assertThat(queryLong(reader, "SELECT balance FROM copied_first WHERE id = ?", keys[4]))
+          .isEqualTo(100 + commitCount);
+    }
+  }
+
+  /** Keeps the row locked for 100 ms. Returns false if a cutover has aborted the transaction. */
+  private static boolean commitSlowly(Connection writer, String update, int key) throws Exception {
+    try (writer) {
+      writer.setAutoCommit(false);
+      executeUpdate(writer, update, key);
+      Thread.sleep(100);
+      writer.commit();
+      return true;
+    } catch (SQLException error) {
+      assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("40001");
+      return false;
+    }
+  }
+
   /** Runs {@code sql} in a new transaction before the target has any row, and ends the move. */
   private static void moveDuringStatement(Connection connection, int key, String sql)
-      throws Exception {
+      throws Throwable {
+    moveAfterAction(key, () -> executeSql(connection, "BEGIN", sql));
+  }
+
+  /** Runs {@code action} before the target has any row, and ends the move. */
+  private static void moveAfterAction(int key, Executable action) throws Throwable {
     try (Connection target = cluster.openShardConnection("shard-0")) {
       // The uncommitted duplicate blocks the copy, which takes the tables in the order of names.
       executeSql(target, "BEGIN", "INSERT INTO copied_first VALUES (%d, 0)".formatted(key));
@@ -129,7 +184,7 @@ class OpenTransactionMoveTest {
           CompletableFuture.runAsync(
               () -> cluster.runCommand("bucket", "move", bucket, "--to", "shard-0"));
       Polling.waitUntil("the copy waits", cluster::hasLockWaiter);
-      executeSql(connection, "BEGIN", sql);
+      action.execute();
       executeSql(target, "ROLLBACK");
       move.join();
     }
