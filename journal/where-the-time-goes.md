@@ -66,13 +66,14 @@ A second cluster, on slower VMs, ran a build with counters and switches. With 14
 
 | Variant | Thousand ops/s | Cuts a second |
 |---|--:|--:|
-| As released | 110 | About 200 |
+| Unchanged | 110 | About 200 |
 | Without the [check of commit order](bug-later-commit-seen-alone.md), which can give wrong answers | 214 | 0 |
 | With it, 30 attempts at the cache before a cut, and no reuse of a cut's plan for pages | 99 | About 220 |
 | Without the check again | 205 | 0 |
 
 1. **The caching agent declines pages.** Without the check, about 550 a second were declined after over 1.5 s, first pages too. The code does that when a read of a whole listing outlasts the page's timeout.
-   Only about 20 a second were declined at once, as cursors beyond the cached rows.
+   Only about 20 a second were declined at once, as cursors beyond the cached rows. Read from the code, and not measured: a listing keeps 2,048 changes during a refresh, which the busiest merchant
+   makes in 0.4 s, so a slower refresh is outdated when it ends. Each cutover also discards a refresh in progress.
 2. **A declined page of a busy merchant always meets a commit**, and so takes a cut. That halves the rate.
 3. **During a growth, cutovers force cuts even without that check.** The second cluster grew at 164,000 ops/s, about 75% of its ceiling, with the check off. It took 500 cuts a second, fell to 8,000 ops/s,
    gave 4,736 errors (`53300` and `53000`), and rolled back two DDL statements. Its backlog reached 56 s and did not clear.
@@ -88,4 +89,4 @@ The first guess was deep cursors, and the second that the order check alone stal
 | Make the read of a whole listing short, or let its pages keep waiting | Not tried. It is the first cause, and the next step |
 
 The runs found one other bug, which is [fixed](bug-redirect-after-long-wait.md).
-In the cold phase, two shards were unavailable for some seconds, which caused the `53000` and `08007`. One of them missed its heartbeats for 3 s, on a VM that lost 48% of its CPU time.
+In the cold phase, at least two shards were unavailable for some seconds, which caused the `53000` and `08007`. One of them missed its heartbeats for 3 s, on a VM that lost 48% of its CPU time.
