@@ -117,6 +117,10 @@ final class ExpressionBinder {
   }
 
   private void bindCall(FunctionCall call, Scope scope) {
+    if (Functions.accessesOldKeys(call)) {
+      bindExpressions(call.getChildren(), scope);
+      return;
+    }
     Functions.checkAllowed(call.getName());
     Block block = scope.block();
     ServerState.checkWalPosition(call.getName(), block);

@@ -3,6 +3,8 @@ package io.kiloshard.sql.analysis;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.FunctionCall;
+import io.kiloshard.sql.syntax.Expression.LiteralKind;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -10,6 +12,9 @@ import java.util.regex.Pattern;
  * handles the user's.
  */
 public final class Functions {
+  /** The transaction-local setting in which an UPDATE passes a row's old keys to RETURNING. */
+  public static final String OLD_KEYS_SETTING = "kiloshard.old_keys";
+
   private static final Pattern AGGREGATES =
       Pattern.compile(
           "any_value|avg|bit_(and|or|xor)|bool_(and|or)|corr|count|covar_(pop|samp)|every|max|min"
@@ -104,6 +109,22 @@ public final class Functions {
 
   public static boolean isHomeReaderName(String name) {
     return HOME_READERS.matcher(name).matches();
+  }
+
+  /** Tests for a read or a transaction-local write of {@link #OLD_KEYS_SETTING}. */
+  static boolean accessesOldKeys(FunctionCall call) {
+    List<Expression> arguments = call.arguments();
+    return !arguments.isEmpty()
+        && isLiteral(arguments.getFirst(), LiteralKind.STRING, OLD_KEYS_SETTING)
+        && (call.names().equals(List.of("pg_catalog", "current_setting"))
+            || call.names().equals(List.of("pg_catalog", "set_config"))
+                && isLiteral(arguments.getLast(), LiteralKind.BOOLEAN, "true"));
+  }
+
+  private static boolean isLiteral(Expression expression, LiteralKind kind, String value) {
+    return expression instanceof Expression.Literal literal
+        && literal.kind() == kind
+        && literal.value().equals(value);
   }
 
   /** Throws 0A000 for a function that a shard must not run for a client. */

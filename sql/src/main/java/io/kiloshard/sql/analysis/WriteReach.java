@@ -95,6 +95,11 @@ public final class WriteReach {
         || reach.mayChangeAnyTable;
   }
 
+  /** Tests whether a BEFORE trigger can skip a row that is inserted into {@code table}. */
+  public static boolean hasBeforeInsertTrigger(Catalog catalog, Table table) {
+    return !new WriteReach(catalog).listTriggers(new Write(table, Event.INSERT), true).isEmpty();
+  }
+
   /**
    * Tests whether a BEFORE trigger can read the shard key of a row that is inserted into {@code
    * table}, unless {@code isExempt} accepts that trigger.
@@ -109,9 +114,17 @@ public final class WriteReach {
 
   /** Tests whether a BEFORE trigger of an upsert can update or delete rows of its {@code table}. */
   public static boolean changesRowsBeforeUpsert(Catalog catalog, Table table) {
+    return changesRowsBefore(catalog, table, List.of(Event.INSERT, Event.UPDATE));
+  }
+
+  /** The same for an INSERT without DO UPDATE. */
+  public static boolean changesRowsBeforeInsert(Catalog catalog, Table table) {
+    return changesRowsBefore(catalog, table, List.of(Event.INSERT));
+  }
+
+  private static boolean changesRowsBefore(Catalog catalog, Table table, List<Event> events) {
     var reach = new WriteReach(catalog);
-    reach.addRowPhase(new Write(table, Event.INSERT));
-    reach.addRowPhase(new Write(table, Event.UPDATE));
+    events.forEach(event -> reach.addRowPhase(new Write(table, event)));
     return reach.mayChangeAnyTable
         || reach.visitedWrites.stream()
             .anyMatch(write -> write.event != Event.INSERT && write.table.mayShareRows(table));

@@ -11,6 +11,8 @@ import java.util.List;
  *
  * @param sql the client's statement, which also returns for each row its shard key, whether it is
  *     new, and {@link KeySql#formatKeyColumns} of each key
+ * @param returnsOldKeys whether one more column has the digests of the row's previous keys, each
+ *     empty if it had none, separated by commas
  * @param readsOtherRows whether it has a subquery, a join or a function that reads tables
  * @param input the plan of {@code sql}
  */
@@ -21,6 +23,7 @@ public record ClaimKeysNode(
     String sql,
     int[] parameterTypes,
     int visibleColumnCount,
+    boolean returnsOldKeys,
     boolean readsOtherRows,
     PlanNode input)
     implements UniqueKeyNode {

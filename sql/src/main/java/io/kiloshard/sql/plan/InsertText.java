@@ -146,17 +146,22 @@ public final class InsertText {
   /**
    * Renders the rows from {@code start} to before {@code end}. A row with an entry in {@code
    * divertedKeys} takes that shard key, so that it meets the row with which it conflicts. If {@link
-   * #readsExcludedKeys}, such a row must be the only one.
+   * #readsExcludedKeys}, such a row must be the only one. With {@code rejectsUpdate}, a row that
+   * reaches DO UPDATE fails with 21000.
    */
   public RenderedRows renderRows(
-      Parameters clientParameters, int start, int end, Map<Integer, String> divertedKeys) {
+      Parameters clientParameters,
+      int start,
+      int end,
+      Map<Integer, String> divertedKeys,
+      boolean rejectsUpdate) {
     if (start > 0) {
       checkLaterPart(start, end);
     }
     var splicer = new Splicer(sql);
     var templates = new ArrayList<SqlTemplate>();
     var arguments = new ArrayList<String>();
-    String clauses = suffix;
+    String clauses = rejectsUpdate ? formatFailingSuffix() : suffix;
     for (int rowIndex = start; rowIndex < end; rowIndex++) {
       String shardKey = divertedKeys.get(rowIndex);
       ValuesRow row = rows.get(rowIndex);
@@ -174,7 +179,7 @@ public final class InsertText {
         splicer.replaceSpan(getCell(row, table.routingId()).span(), "DEFAULT");
       }
       templates.add(new SqlTemplate(splicer.renderSpan(row.span())));
-      clauses = restoreExcludedKeys(rowIndex);
+      clauses = rejectsUpdate ? clauses : restoreExcludedKeys(rowIndex);
     }
     String prefix =
         sql.substring(insert.span().start(), insert.columnsSpan().end())
@@ -186,6 +191,29 @@ public final class InsertText {
     Arrays.fill(types, parameterTypes.length, types.length, table.getShardKeyColumn().typeOid());
     Parameters parameters = text.selectParameters(clientParameters.appendTexts(arguments));
     return new RenderedRows(text.sql(), text.selectTypes(types), parameters);
+  }
+
+  /** Replaces the condition of DO UPDATE by a scalar subquery that has two rows. */
+  private String formatFailingSuffix() {
+    Insert.OnConflict onConflict = requireNonNull(insert.onConflict());
+    return sql.substring(insert.sourceSpan().end(), onConflict.assignments().getLast().span().end())
+        + " WHERE (SELECT true UNION ALL SELECT true) "
+        + sql.substring(onConflict.span().end());
+  }
+
+  /**
+   * Tests for a statement of one row, without a subquery, from whose given shard key or routing ID
+   * a column is generated.
+   */
+  public boolean generatesFromOneGivenKey() {
+    return rows.size() == 1
+        && table.columns().stream()
+            .anyMatch(
+                column ->
+                    column.generation() == Column.Generation.COMPUTED
+                        && KeyColumns.dependsOnKey(table, column.name()))
+        && !hasArbitraryKey(0)
+        && Lexer.tokenize(sql).stream().noneMatch(token -> token.is("select") || token.is("table"));
   }
 
   /** Throws 0A000 if a subquery for these rows would see those that earlier parts have written. */

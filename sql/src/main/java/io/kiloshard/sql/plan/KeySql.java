@@ -122,6 +122,15 @@ public record KeySql(Table table, GlobalUniqueKey key) {
    * conflict, and the key's values as a JSON array.
    */
   public String formatKeyColumns(String qualifier) {
+    String values =
+        key.parts().stream()
+            .map(part -> qualifyColumns(part.expression(), qualifier))
+            .collect(joining(", ", "pg_catalog.json_build_array(", ")::pg_catalog.text"));
+    return formatDigest(qualifier) + ", " + formatIfIndexed(values, qualifier);
+  }
+
+  /** Returns the first expression of {@link #formatKeyColumns}. */
+  public String formatDigest(String qualifier) {
     String text =
         key.parts().stream()
             .map(
@@ -136,11 +145,7 @@ public record KeySql(Table table, GlobalUniqueKey key) {
     String digest =
         "pg_catalog.encode(pg_catalog.substr(pg_catalog.sha256(pg_catalog.convert_to(%s, 'UTF8')), 1, %d), 'hex')::pg_catalog.uuid::pg_catalog.text"
             .formatted(text, DIGEST_BYTES);
-    String values =
-        key.parts().stream()
-            .map(part -> qualifyColumns(part.expression(), qualifier))
-            .collect(joining(", ", "pg_catalog.json_build_array(", ")::pg_catalog.text"));
-    return formatIfIndexed(digest, qualifier) + ", " + formatIfIndexed(values, qualifier);
+    return formatIfIndexed(digest, qualifier);
   }
 
   /**

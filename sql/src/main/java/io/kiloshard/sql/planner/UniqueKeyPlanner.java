@@ -46,8 +46,9 @@ final class UniqueKeyPlanner {
     Statement statement = root.getStatement();
     List<GlobalUniqueKey> keys = listAffectedKeys(root);
     String qualifier = root.getSources().getFirst().getQualifier();
+    String recordingSql = OldKeys.addRecording(parsed.getAnalysis(), table, keys);
     String sql =
-        parsed.getSql().substring(0, statement.span().end())
+        (recordingSql != null ? recordingSql : parsed.getSql().substring(0, statement.span().end()))
             + (root.getItems().isEmpty() ? " RETURNING " : ", ")
             + KeySql.formatShardKey(table, qualifier)
             + (statement instanceof Insert
@@ -55,7 +56,8 @@ final class UniqueKeyPlanner {
                 : ", 'false', ")
             + keys.stream()
                 .map(key -> new KeySql(table, key).formatKeyColumns(qualifier))
-                .collect(joining(", "));
+                .collect(joining(", "))
+            + (recordingSql != null ? ", " + OldKeys.RETURNED_VALUE : "");
     Description description =
         planner.getContext().describeStatement(parsed.getSql(), parsed.getDeclaredTypes());
     Plan write = planner.planUnclaimedWrite(sql, description.parameterTypes());
@@ -67,6 +69,7 @@ final class UniqueKeyPlanner {
             sql,
             description.parameterTypes(),
             description.fields() == null ? 0 : description.fields().size(),
+            recordingSql != null,
             parsed.getAnalysis().root().getSubtreeSources().size() > 1
                 || parsed.getAnalysis().routineCalls().readsTables(),
             write.root());

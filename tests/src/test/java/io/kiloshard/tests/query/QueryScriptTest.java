@@ -27,7 +27,8 @@ class QueryScriptTest {
         "functions-after-writes",
         "composite-values",
         "skipped-values",
-        "materialized-entries"
+        "materialized-entries",
+        "freed-keys"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);

@@ -103,6 +103,10 @@ final class ClaimKeysOperator implements Operator {
     return stores;
   }
 
+  boolean returnsOldKeys() {
+    return node.returnsOldKeys();
+  }
+
   boolean isDelete() {
     return node.isDelete();
   }

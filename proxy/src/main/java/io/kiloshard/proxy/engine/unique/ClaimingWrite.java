@@ -58,11 +58,16 @@ final class ClaimingWrite {
   /** For each key of ON CONFLICT, its digests in the rows that run in another row's bucket. */
   private final Map<ClaimStore, Set<UUID>> divertedKeys = new HashMap<>();
 
-  /** The keys that a row of an upsert can free for another. */
+  /** The keys that a row of an INSERT can free for another. */
   private final Set<ClaimStore> freeableStores = new LinkedHashSet<>();
 
   /** Those of them whose holders {@link #recordHolder} has reported for all rows. */
   private final Set<ClaimStore> predictedStores = new HashSet<>();
+
+  /** For each key, the digests that no trigger can free before an INSERT stores them. */
+  private final Map<ClaimStore, Set<UUID>> unavailableKeys = new HashMap<>();
+
+  private final Map<ClaimStore, KeyCycles> cycles = new HashMap<>();
 
   /** Whether a BEFORE trigger can free a key, even for a row that the statement does not return. */
   private boolean hasDeletingTrigger;
@@ -91,8 +96,13 @@ final class ClaimingWrite {
     earlierHolders.computeIfAbsent(store, _ -> new HashMap<>()).put(digest, holder);
   }
 
+  /** Makes the write fail if it stores {@code digest}, even if the holder is gone by then. */
+  void recordUnavailableKey(ClaimStore store, UUID digest) {
+    unavailableKeys.computeIfAbsent(store, _ -> new HashSet<>()).add(digest);
+  }
+
   /**
-   * Makes the write check that no row of an upsert takes a key of {@code store} from a later one.
+   * Makes the write check that no row of an INSERT takes a key of {@code store} from a later one.
    */
   void trackFreeableKey(ClaimStore store, boolean isPredicted, boolean isFreedByTrigger) {
     freeableStores.add(store);
@@ -141,7 +151,7 @@ final class ClaimingWrite {
 
   /** Returns the command tag. */
   CompletableFuture<String> executeWrite(Operator write, Parameters parameters) {
-    int columnCount = plan.getVisibleCount() + 2 + 2 * plan.getStores().size();
+    int columnCount = getOldKeysIndex() + (plan.returnsOldKeys() ? 1 : 0);
     return write
         .execute(context, parameters.withBinaryColumns(plan.getVisibleCount(), columnCount))
         .thenCompose(result -> Results.consumeBatches(result, this::acceptRows));
@@ -159,6 +169,9 @@ final class ClaimingWrite {
           plan.getMaxBytes());
     }
     List<byte[][]> rows = batch.decodeRows();
+    if (plan.returnsOldKeys()) {
+      rows.forEach(this::checkCycles);
+    }
     if (!writtenKeys.isEmpty()) {
       rows.stream()
           .filter(row -> row[plan.getVisibleCount() + 1][0] != 't')
@@ -217,7 +230,7 @@ final class ClaimingWrite {
       // The shard's own index has checked the rows of one shard key in their order.
       if (holder != null && !holder.equals(shardKey) && laterShardKeys.contains(holder)) {
         throw SqlException.unsupported(
-            "an upsert is not supported across shards if one row takes a key of \"%s\" that a later row may have freed"
+            "an INSERT is not supported across shards if one row takes a key of \"%s\" that a later row may have freed"
                 .formatted(store.getSql().key().name()),
             "Write the row that frees the key first, or use separate statements.");
       }
@@ -270,6 +283,26 @@ final class ClaimingWrite {
     }
   }
 
+  /** The claims of such rows have no conflict, because all the old keys are free by then. */
+  private void checkCycles(byte[][] row) {
+    String[] oldDigests = requireNonNull(Claim.decodeText(row[getOldKeysIndex()])).split(",", -1);
+    for (int index = 0; index < plan.getStores().size(); index++) {
+      ClaimStore store = plan.getStores().get(index);
+      Claim claim = Claim.decodeColumns(row, getKeyIndex(store), null);
+      if (claim != null
+          && !oldDigests[index].isEmpty()
+          && cycles
+              .computeIfAbsent(store, _ -> new KeyCycles(plan.getMaxBytes()))
+              .addChange(UUID.fromString(oldDigests[index]), claim.digest())) {
+        throw store.getSql().createViolation(claim.keyValues());
+      }
+    }
+  }
+
+  private int getOldKeysIndex() {
+    return plan.getVisibleCount() + 2 + 2 * plan.getStores().size();
+  }
+
   private int getKeyIndex(ClaimStore store) {
     return plan.getVisibleCount() + 2 + 2 * plan.getStores().indexOf(store);
   }
@@ -301,8 +334,16 @@ final class ClaimingWrite {
     EarlyClaims earlyClaims = context.getGateway().getEarlyClaims();
     claims.removeIf(
         claim -> earlyClaims.holdsKey(store.createKey(claim.digest(), claim.shardKey())));
+    Set<UUID> unavailable = unavailableKeys.getOrDefault(store, Set.of());
     return store
         .claimWrittenKeys(context.getGateway(), claims)
+        .thenApply(
+            duplicate ->
+                duplicate.or(
+                    () ->
+                        claims.stream()
+                            .filter(claim -> unavailable.contains(claim.digest()))
+                            .findFirst()))
         .thenCompose(
             duplicate -> {
               if (duplicate.isEmpty()) {

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reserves the keys of an INSERT before its rows are written, so that all inserts of one key queue
@@ -133,17 +134,28 @@ record UniqueInsert(
   }
 
   /**
-   * Tests for an arbiter whose value would change if a diverted row took its holder's shard key.
+   * Tests for an arbiter whose value would change if a diverted row took its holder's shard key. A
+   * generated column counts too if the row runs alone anyway, because its expression can fail.
    */
   private boolean keepsOwnShardKey() {
     return arbiters.stream()
-        .flatMap(arbiter -> arbiter.getSql().key().columns().stream())
-        .anyMatch(name -> KeyColumns.dependsOnKey(text.getTable(), name));
+            .flatMap(arbiter -> arbiter.getSql().key().columns().stream())
+            .anyMatch(name -> KeyColumns.dependsOnKey(text.getTable(), name))
+        || text.generatesFromOneGivenKey();
   }
 
   private void trackFreeableKeys(QueryContext context, ClaimingWrite write) {
     Insert.OnConflict onConflict = text.getOnConflict();
-    if (onConflict == null || onConflict.assignments().isEmpty() || text.getRowCount() == 1) {
+    if (text.getRowCount() == 1) {
+      return;
+    }
+    if (onConflict == null || onConflict.assignments().isEmpty()) {
+      for (int index = 0; index < stores.size(); index++) {
+        if (!predictor.unknownRows().get(index).isEmpty() && hasFreeingTrigger(context)) {
+          write.trackFreeableKey(
+              stores.get(index), /* isPredicted= */ false, /* isFreedByTrigger= */ true);
+        }
+      }
       return;
     }
     boolean isFreedByTrigger =
@@ -158,6 +170,12 @@ record UniqueInsert(
             stores.get(index), predictor.unknownRows().get(index).isEmpty(), isFreedByTrigger);
       }
     }
+  }
+
+  /** Tests whether a BEFORE INSERT trigger can delete the holder of a key. */
+  private boolean hasFreeingTrigger(QueryContext context) {
+    return text.getTable().hasTrait(Table.Trait.TRIGGERS)
+        && WriteReach.changesRowsBeforeInsert(context.getGateway().getCatalog(), text.getTable());
   }
 
   /** The rows from {@code start} to before {@code end}. */
@@ -177,6 +195,9 @@ record UniqueInsert(
 
     /** By constraint name, the error for a key that is known to be taken. */
     private final Map<String, SqlException> violations = new HashMap<>();
+
+    /** The rows of an upsert with an earlier row's key. They fail unless a trigger skips them. */
+    private final Set<Integer> repeatedRows = new HashSet<>();
 
     private final ExistingKeys existingKeys;
     private long affectedCount;
@@ -311,16 +332,19 @@ record UniqueInsert(
           .removeIf(claim -> existingKeys.listHeldDigests(store).contains(claim.digest()));
       boolean isArbiter = plan.arbiters.contains(store);
       var distinct = new LinkedHashMap<UUID, Claim>();
-      for (Claim claim : claims.values()) {
+      for (Map.Entry<Integer, Claim> entry : claims.entrySet()) {
+        Claim claim = entry.getValue();
         if (distinct.putIfAbsent(claim.digest(), claim) != null) {
           recordViolation(store, claim);
         }
         if (isArbiter
             && updatesOnConflict()
             && write.findWrittenKey(store, claim.digest()).isPresent()) {
-          throw new SqlException(
-              SqlState.CARDINALITY_VIOLATION,
-              "ON CONFLICT DO UPDATE command cannot affect row a second time");
+          if (!WriteReach.hasBeforeInsertTrigger(
+              context.getGateway().getCatalog(), plan.text.getTable())) {
+            throw createRepetitionError();
+          }
+          repeatedRows.add(entry.getKey());
         }
       }
       return store
@@ -328,7 +352,7 @@ record UniqueInsert(
               context.getGateway(),
               List.copyOf(distinct.values()),
               isArbiter ? choosePurpose(distinct.size()) : ClaimAcquisition.Purpose.UNIQUE_CHECK)
-          .thenAccept(
+          .thenCompose(
               holders -> {
                 distinct.forEach(
                     (digest, claim) ->
@@ -344,6 +368,59 @@ record UniqueInsert(
                       } else if (holder != null) {
                         recordViolation(store, claim);
                         recordHolder(store, claim, holder);
+                      }
+                    });
+                return isArbiter
+                    ? CompletableFuture.allOf()
+                    : recordUnavailableKeys(store, holders);
+              });
+    }
+
+    private static SqlException createRepetitionError() {
+      return new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "ON CONFLICT DO UPDATE command cannot affect row a second time");
+    }
+
+    /**
+     * A trigger can delete one of {@code holders} before the claims are checked. PostgreSQL sees
+     * that only if it is the BEFORE trigger of an earlier row, which has the holder's bucket.
+     */
+    private CompletableFuture<Void> recordUnavailableKeys(
+        ClaimStore store, Map<UUID, String> holders) {
+      if (holders.isEmpty()
+          || !plan.text.getTable().hasTrait(Table.Trait.TRIGGERS)
+          || plan.text.getOnConflict() != null && updatesOnConflict()) {
+        return CompletableFuture.allOf();
+      }
+      var lastRowByDigest = new HashMap<UUID, Integer>();
+      listClaims(store, new RowRange(0, plan.text.getRowCount()))
+          .forEach((rowIndex, claim) -> lastRowByDigest.put(claim.digest(), rowIndex));
+      return (plan.hasFreeingTrigger(context)
+              ? plan.predictor.predictShardKeys(context, parameters)
+              : completedFuture(List.<@Nullable String>of()))
+          .thenAccept(
+              shardKeys -> {
+                // A row with an unknown shard key, or an unknown global key, can be any row.
+                if (!shardKeys.isEmpty()
+                    && (shardKeys.stream().anyMatch(Objects::isNull)
+                        || !plan.predictor
+                            .unknownRows()
+                            .get(plan.stores.indexOf(store))
+                            .isEmpty())) {
+                  return;
+                }
+                var firstRowByBucket = new HashMap<Integer, Integer>();
+                for (int index = 0; index < shardKeys.size(); index++) {
+                  firstRowByBucket.putIfAbsent(
+                      store.findRowBucket(requireNonNull(shardKeys.get(index))), index);
+                }
+                holders.forEach(
+                    (digest, holder) -> {
+                      if (firstRowByBucket.getOrDefault(
+                              store.findRowBucket(holder), Integer.MAX_VALUE)
+                          > requireNonNull(lastRowByDigest.get(digest))) {
+                        write.recordUnavailableKey(store, digest);
                       }
                     });
               });
@@ -397,6 +474,9 @@ record UniqueInsert(
       if (!divertedRows.isEmpty() && (plan.text.readsExcludedKeys() || plan.keepsOwnShardKey())) {
         divertedRows.forEach(rowIndex -> bounds.addAll(List.of(rowIndex, rowIndex + 1)));
       }
+      repeatedRows.stream()
+          .filter(rowIndex -> rowIndex >= segment.start())
+          .forEach(rowIndex -> bounds.addAll(List.of(rowIndex, rowIndex + 1)));
       bounds.remove(segment.start());
       return bounds.stream()
           .map(
@@ -418,7 +498,11 @@ record UniqueInsert(
       String holder = plan.keepsOwnShardKey() ? diversions.get(range.start()) : null;
       InsertText.RenderedRows rows =
           plan.text.renderRows(
-              parameters, range.start(), range.end(), holder == null ? diversions : Map.of());
+              parameters,
+              range.start(),
+              range.end(),
+              holder == null ? diversions : Map.of(),
+              repeatedRows.contains(range.start()));
       if (range.end() - range.start() < plan.text.getRowCount()) {
         WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.text.getTable());
       }
@@ -447,8 +531,12 @@ record UniqueInsert(
           .handle(
               (commandTag, failure) -> {
                 if (failure != null) {
-                  // During a move, an agent cannot tell a duplicate from an outdated copy.
                   SqlException error = SqlException.from(failure);
+                  if (repeatedRows.contains(range.start())
+                      && error.hasSqlState(SqlState.CARDINALITY_VIOLATION)) {
+                    throw createRepetitionError();
+                  }
+                  // During a move, an agent cannot tell a duplicate from an outdated copy.
                   throw error.hasSqlState(SqlState.SERIALIZATION_FAILURE)
                       ? violations.getOrDefault(error.getFields().get('n'), error)
                       : error;
