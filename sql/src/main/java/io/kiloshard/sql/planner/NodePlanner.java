@@ -102,6 +102,11 @@ record NodePlanner(StatementPlanner planner) {
           InsertSubqueries.planStages(
               planner, TypedStatement.describeStatement(planner, statement));
     }
+    if (ReferenceLockStage.isApplicable(analysis)) {
+      return () ->
+          ReferenceLockStage.planStages(
+              planner, TypedStatement.describeStatement(planner, statement));
+    }
     if (TimeDefaults.needsColumnCount(analysis)) {
       return () ->
           planner.planRewritten(

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row lock on a reference table holds against every copy, and against nothing else. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -96,6 +97,45 @@ class ReferenceLockTest {
                 other,
                 "SELECT c.id FROM coupons c, accounts a WHERE a.id = 2 FOR UPDATE OF c SKIP LOCKED"))
         .containsExactly(List.of("2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE coupons SET uses = uses + 1 WHERE id = (%s) RETURNING id",
+        "UPDATE coupons c SET uses = 7 FROM (%s) next (n) WHERE c.id = next.n RETURNING n",
+        "WITH next AS (%s) UPDATE coupons SET uses = 7 FROM next WHERE coupons.id = next.id RETURNING next.*",
+        "DELETE FROM coupons WHERE id IN (%s) RETURNING id"
+      })
+  void writeLocksOnlyTheRowsOfItsLimitedSubquery(String template) throws SQLException {
+    String write =
+        template.formatted("SELECT id FROM coupons ORDER BY id LIMIT ? FOR UPDATE SKIP LOCKED");
+    Sql.executeSql(holder, "BEGIN");
+    Sql.executeSql(other, "SET lock_timeout = '5s'", "BEGIN");
+
+    assertThat(Sql.queryRows(holder, write, 1)).containsExactly(List.of("1"));
+    assertThat(Sql.queryRows(other, write, 1)).containsExactly(List.of("2"));
+    assertThat(Sql.executeUpdate(other, "INSERT INTO coupons VALUES (3, 0)")).isOne();
+    Sql.assertSqlState("55P03", other, JOIN.formatted(1) + "FOR KEY SHARE OF c NOWAIT");
+  }
+
+  @Test
+  void concurrentWorkersTakeEachRowOnce() throws Exception {
+    Sql.executeSql(
+        holder,
+        "CREATE TABLE jobs (id int PRIMARY KEY, run_count int) WITH (reference = true)",
+        "INSERT INTO jobs SELECT generate_series(1, " + 10 * ACCOUNT_COUNT + "), 0");
+
+    runClients(
+        (connection, accountId) ->
+            Sql.executeSql(
+                connection,
+                "UPDATE jobs SET run_count = run_count + 1 WHERE id = (SELECT id FROM jobs WHERE run_count = 0 ORDER BY id LIMIT 1 FOR UPDATE %s)"
+                    .formatted(accountId % 2 == 0 ? "SKIP LOCKED" : "")));
+
+    assertThat(Sql.queryRows(holder, "SELECT DISTINCT run_count FROM jobs"))
+        .containsExactly(List.of("1"));
+    assertThat(countDistinctCopies("jobs")).isOne();
   }
 
   @Test
