@@ -18,8 +18,7 @@ A model tester met the same cause as `42804` in bulk UPDATEs of an enum (`declar
 which row freed the key. It now gives `0A000` if the key's claim names another shard key that a later row has updated (`OpenDifferencesTest.upsertRejectsAnAssignedKeyThatALaterRowFrees`). For an unknown key that costs
 one read of the claims. Running the rows one by one would hide `21000`, and show each AFTER trigger only some rows.
 
-**Still open.** A model tester saw that an UPDATE can swap the global keys of rows on different shards, where PostgreSQL gives `23505`. So can an INSERT whose later row's BEFORE trigger deletes the holder.
-The stored keys are unique. PostgreSQL's outcome for an UPDATE depends on its scan order, so only a cycle is certain to fail, and finding one needs the old values. `updateRejectsASwapOfGlobalKeys` is expected to fail.
+UPDATE and a plain INSERT had [the same cause](bug-keys-freed-too-late.md).
 
 **Parentheses.** A model tester also found that a WITH query that writes a reference table got `42601` inside outer parentheses, because the planner cut the text after the WITH clause.
 That clause is now moved before them first (`cursor-effects.sql`).

@@ -17,6 +17,10 @@ A trigger that reads the key would have to run on one shard and the conflict on 
 | A trigger that reads a generated ID or a random uuid | It runs with the holder's key, which is as arbitrary, if it uses no table and the statement discards what it assigns |
 | A CHECK on a key from a volatile default or a subquery | The check evaluates that expression, which the diverted row no longer does |
 
+**Generated columns.** The shard still computed them with the holder's key, so an error such as a division by zero was missed, or raised wrongly. The only row of a statement without a subquery now keeps its key,
+and [runs in the holder's bucket](bug-upsert-stores-other-shard-key.md) (`freed-keys.sql`). That is open for several rows, which would each need a statement of their own, and so a round trip and
+the refusals for an INSERT in parts. No such value is stored. `OpenDifferencesTest.upsertOfSeveralRowsGeneratesColumnsFromTheProposedKeys` is expected to fail.
+
 **Cost.** One more round trip for such a conflict, if a CHECK reads the key.
 
 **Test.** `divided-inserts.sql`.

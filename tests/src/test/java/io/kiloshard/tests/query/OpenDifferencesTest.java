@@ -94,11 +94,29 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-small-client-differences.md",
-      withExceptions = AssertionError.class)
   void updateRejectsASwapOfGlobalKeys() throws SQLException, IOException {
     checkPairsOfRows("UPDATE codes SET code = %1$d + %2$d - code WHERE id IN (%1$d, %2$d)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-keys-freed-too-late.md",
+      withExceptions = AssertionError.class)
+  void updateRejectsASwapByTheRowOfASubquery() throws SQLException, IOException {
+    checkPairsOfRows(
+        "UPDATE codes SET (code) = (SELECT %1$d + %2$d - code) WHERE id IN (%1$d, %2$d)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-upsert-proposes-other-shard-key.md",
+      withExceptions = AssertionError.class)
+  void upsertOfSeveralRowsGeneratesColumnsFromTheProposedKeys() throws SQLException, IOException {
+    schema.executeOnBoth(
+        "CREATE TABLE shares (id int, name text UNIQUE, ratio int GENERATED ALWAYS AS (100 / id) STORED) WITH (shard_key = 'id')",
+        "INSERT INTO shares VALUES (1, 'a')");
+    String upsert = "INSERT INTO shares VALUES (0, 'a'), (2, 'b') ON CONFLICT DO NOTHING";
+    schema.assertSameOutcome(upsert, connection -> Sql.tryExecuteSql(connection, upsert));
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row lock on a reference table holds against every copy, and against nothing else. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -117,6 +118,21 @@ class ReferenceLockTest {
     assertThat(Sql.queryRows(other, write, 1)).containsExactly(List.of("2"));
     assertThat(Sql.executeUpdate(other, "INSERT INTO coupons VALUES (3, 0)")).isOne();
     Sql.assertSqlState("55P03", other, JOIN.formatted(1) + "FOR KEY SHARE OF c NOWAIT");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-reference-subquery-locks-table.md",
+      withExceptions = AssertionError.class)
+  void subqueryWithoutALimitLocksOnlyItsRows() throws SQLException {
+    Sql.executeSql(
+        holder,
+        "BEGIN",
+        "SELECT count(*) FROM (SELECT FROM coupons WHERE id = 1 FOR UPDATE) locked");
+    Sql.executeSql(other, "SET lock_timeout = '1s'");
+
+    assertThat(Sql.tryExecuteSql(other, "UPDATE coupons SET uses = uses WHERE id = 2"))
+        .isEqualTo("success");
   }
 
   @Test
