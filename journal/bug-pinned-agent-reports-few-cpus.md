@@ -8,4 +8,4 @@ The logs do not record the figure, so this is an inference.
 
 **Fix.** The count is read once, before any loop is pinned. The pacer and the TLS handshake pool use it too.
 
-**Test.** None of its own; `PlacementByLoadTest` is unchanged.
+**Test.** `CapacityProbeTest` creates the probe on a thread with one CPU. Without the fix, it reports 1 instead of the host's count.

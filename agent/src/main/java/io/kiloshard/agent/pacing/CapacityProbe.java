@@ -40,7 +40,7 @@ public final class CapacityProbe {
   private volatile boolean isRunning;
   private long lastProbeNanos = Long.MIN_VALUE;
 
-  private CapacityProbe(ShardRuntime runtime) {
+  CapacityProbe(ShardRuntime runtime) {
     this.runtime = runtime;
   }
 
