@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -122,17 +123,20 @@ public final class BackupService {
    * edited must not stop the restore points.
    */
   private synchronized ClusterConfig readLatestConfig() {
+    latestConfig = Objects.requireNonNullElse(tryReadConfig(), latestConfig);
+    return latestConfig;
+  }
+
+  /** Returns null if the configuration file is unreadable, invalid or another cluster's. */
+  public @Nullable ClusterConfig tryReadConfig() {
     try {
       ClusterConfig stored = ConfigFile.readConfig(configFile);
-      if (stored.secret().equals(config.secret())) {
-        latestConfig = stored;
-      }
+      return stored.secret().equals(config.secret()) ? stored : null;
     } catch (IOException | ConfigException e) {
       LOG.warn(
-          "The archive keeps the earlier configuration, since {} is unreadable or invalid",
-          configFile);
+          "The earlier configuration stays in use, since {} is unreadable or invalid", configFile);
+      return null;
     }
-    return latestConfig;
   }
 
   /** The message of a FileSystemException is often only the path. */

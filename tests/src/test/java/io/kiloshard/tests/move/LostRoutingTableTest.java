@@ -6,6 +6,8 @@ import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +100,88 @@ class LostRoutingTableTest {
         assertThat(Sql.queryLong(connection, "SELECT id FROM notes")).isOne();
       }
     }
+  }
+
+  @Test
+  void outdatedCopyRestoresNoRemovedStandby() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.builder().withShards(1).withAgents(1).withProxies(1).withStandbys(2).start()) {
+      String oldTable = waitForTableCopy(cluster, "shard-0");
+      try (Connection connection = cluster.openConnection()) {
+        Sql.executeSql(connection, "CREATE TABLE notes (id int)", "INSERT INTO notes VALUES (1)");
+      }
+      cluster.runCommand("shard", "remove-standby", "shard-0-standby-0");
+      replaceMetadata(cluster, oldTable);
+      cluster.runCommand("up");
+
+      assertThat(cluster.getStatus().at("/shards/0/nodes")).hasSize(2);
+      try (Connection connection = cluster.openConnection()) {
+        assertThat(Sql.queryLong(connection, "SELECT id FROM notes")).isOne();
+      }
+    }
+  }
+
+  /** The last known primary stays in the table, since it can have the only copy of some writes. */
+  @Test
+  void removesAFormerPrimaryThatOnlyAnOutdatedCopyHas() throws Exception {
+    String standbyName = "shard-0-standby-0";
+    try (TestCluster cluster =
+        TestCluster.builder().withShards(1).withAgents(1).withProxies(1).withStandbys(1).start()) {
+      cluster.runCommand("shard", "switchover", "shard-0");
+      String oldTable = waitForTableCopy(cluster, standbyName);
+      Polling.waitUntil(
+          "shard-0 is promotable", () -> !cluster.getStatus().at("/shards/0/degraded").asBoolean());
+      cluster.runCommand("shard", "switchover", "shard-0");
+      cluster.runCommand("shard", "remove-standby", standbyName);
+      replaceMetadata(cluster, oldTable);
+      // The shard waits for its former primary, so the command up would time out.
+      for (NodeConfig node : cluster.getConfig().nodes()) {
+        cluster.startNode(node.name());
+      }
+      Polling.waitUntil(
+          "the forced promotion succeeds",
+          () ->
+              cluster
+                      .tryCommand("shard", "switchover", "shard-0", "--to=shard-0", "--force")
+                      .exitCode()
+                  == 0);
+      cluster.waitUntilReady();
+      assertThat(cluster.getStatus().at("/shards/0/nodes")).hasSize(2);
+
+      cluster.runCommand("shard", "remove-standby", standbyName);
+
+      assertThat(cluster.getStatus().at("/shards/0/nodes")).hasSize(1);
+    }
+  }
+
+  private static String waitForTableCopy(TestCluster cluster, String primaryName)
+      throws IOException {
+    Path file = listTableFiles(cluster).getFirst();
+    Polling.waitUntil(
+        "the table is saved with the primary " + primaryName,
+        () ->
+            Files.exists(file)
+                && Json.decode(Files.readAllBytes(file), RoutingTable.class)
+                    .shards()
+                    .getFirst()
+                    .primary()
+                    .equals(primaryName));
+    return Files.readString(file);
+  }
+
+  /** Stops the cluster, deletes ZooKeeper's data and gives each controller {@code tableCopy}. */
+  private static void replaceMetadata(TestCluster cluster, String tableCopy) throws IOException {
+    deleteDisks(cluster, Role.METADATA);
+    for (Path file : listTableFiles(cluster)) {
+      Files.writeString(file, tableCopy);
+    }
+  }
+
+  private static List<Path> listTableFiles(TestCluster cluster) {
+    return cluster.getConfig().getNodes(Role.CONTROLLER).stream()
+        .map(
+            node -> cluster.getConfig().getNodeDirectory(node.name()).resolve("routing-table.json"))
+        .toList();
   }
 
   private static void deleteDisks(TestCluster cluster, Role... roles) throws IOException {
