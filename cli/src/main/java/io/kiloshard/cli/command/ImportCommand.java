@@ -51,9 +51,23 @@ final class ImportCommand {
               parsed.database(),
               parsed.user(),
               password,
-              parsed.tls()),
+              parsed.tls() || requiresTlsByEnvironment()),
           cluster.readConfig(),
           new ProgressPrinter(cluster.getProgressOutput()));
+    }
+
+    /** As in libpq, PGSSLMODE applies unless the URL has {@code sslmode}. */
+    private boolean requiresTlsByEnvironment() {
+      String mode = System.getenv("PGSSLMODE");
+      if (mode == null || url.contains("?sslmode=")) {
+        return false;
+      }
+      if (!mode.matches("|disable|allow|prefer|require")) {
+        throw new IllegalArgumentException(
+            "PGSSLMODE=%s is not supported, because import cannot verify the source's certificate; add ?sslmode=require to --source to encrypt without verification"
+                .formatted(mode));
+      }
+      return mode.equals("require");
     }
 
     PlacementFile readPlacement() throws IOException {

@@ -149,6 +149,10 @@ final class ShardAddCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the attached database must be named " + ClusterConfig.DATABASE_NAME);
     }
+    if (endpoint.tls() && !config.tls().internal()) {
+      throw new IllegalArgumentException(
+          "sslmode=require needs tls.internal; without it, no connection to a shard is encrypted");
+    }
     if (status.findShard(server.name).isPresent()) {
       throw new IllegalArgumentException("shard " + server.name + " already exists");
     }

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The outcome of one {@code kiloshard} command. */
 public record CommandResult(int exitCode, String output, String errorOutput) {
@@ -24,6 +25,12 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
 
   /** Starts the command line in its own JVM, which a test can pause or kill. */
   public static Process startProcess(String... arguments) throws IOException {
+    return startProcess(Map.of(), arguments);
+  }
+
+  /** Adds {@code environment} to the variables of this JVM. */
+  public static Process startProcess(Map<String, String> environment, String... arguments)
+      throws IOException {
     var command =
         new ArrayList<>(
             List.of(
@@ -32,6 +39,8 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
     command.addAll(List.of(arguments));
-    return new ProcessBuilder(command).start();
+    var builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
+    return builder.start();
   }
 }

@@ -163,6 +163,9 @@ class LifecycleTest {
       };
       assertThat(cluster.tryCommand(command).errorOutput())
           .contains("fsync is off, but must be on", "max_prepared_transactions is 0");
+      String[] tlsCommand = command.clone();
+      tlsCommand[3] += "?sslmode=require";
+      assertThat(cluster.tryCommand(tlsCommand).errorOutput()).contains("needs tls.internal");
       try (Connection connection = postgres.openConnection()) {
         executeSql(
             connection,
