@@ -1,18 +1,22 @@
-# An imported user still writes after its access is lowered (open)
+# An imported user still wrote after its access was lowered
 
 **Found by** a model tester, on 9c1a6f2f. Script: `imported_user_writes_after_demotion`.
 
-**Symptom.** After `access` changed from `application` to `read_only`, the user could still write the imported tables. `REVOKE INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA … FROM` that user ends it.
+**Symptom.** After `access` changed from `application` to `read_only`, the user could still write the imported tables.
 
-**Cause.** An import copies the source's grants to each user's own role, and the access level is only a membership. As in PostgreSQL, a role's own grants outlast that.
+**Cause.** An import copied the source's grants to each user's own role, and the access level is only a membership. As in PostgreSQL, a role's own grants outlast that.
 
-No fix was built, since each design breaks something else:
+**Fix.** The import grants write privileges to a second role for each user, `kiloshard_writer_NAME`. Each agent makes the user a member only while its `access` is `application`, so a promotion
+brings them back and a joining shard agrees. A REVOKE from the user would miss them, so the proxy adds that role to its grantees, also in the DDL log. It does so only while the role holds a privilege.
 
-| Design | Objection |
+An explicit GRANT to a user still outlasts a demotion. That is PostgreSQL's rule and the documented one of 593509b0, and a `read_only` user with a GRANT on one table is the only way to have a narrow writer.
+
+**Tests.** `ImportSafetyTest.importedUserCannotWriteAfterItsDemotion` and `revokeFromAUserRemovesItsImportedWritePrivileges`.
+
+**Costs.** One more role for each user, which `\dp` and dumps show. Each REVOKE runs one more query on one shard.
+
+| Rejected design | Objection |
 |---|---|
-| The level is an upper bound | A `read_only` user with a GRANT on one table is the only way to have a narrow writer, and the manual allows it |
+| The level is an upper bound | It ends the narrow writers |
 | The import grants writes to `kiloshard_application` | Every later user could write what the source granted to one |
-| The import grants writes to a second role for each user | `REVOKE … FROM` the user would silently have no effect |
 | Each agent revokes them when it sees the level change | A joining shard replays the GRANT, and never sees the change |
-
-**Test.** `ImportSafetyTest.importedUserCannotWriteAfterItsDemotion`, expected to fail.

@@ -70,16 +70,28 @@ public final class ShardRoles {
     }
   }
 
+  /** Returns the quoted name. The role outlasts a change of access, and so keeps its privileges. */
+  private static String createWriterRole(Connection connection, UserConfig user)
+      throws SQLException {
+    String role = SqlText.quoteIdentifier(UserConfig.getWriterRole(user.name()));
+    if (Queries.queryValue(connection, Boolean.class, "SELECT to_regrole(?) IS NULL", role)) {
+      Queries.execute(connection, "CREATE ROLE " + role + " IN ROLE kiloshard_read_only");
+    }
+    return role;
+  }
+
   private static void grantAccess(Connection connection, UserConfig user) throws SQLException {
     String role = SqlText.quoteIdentifier(user.name());
     Queries.execute(connection, "ALTER ROLE " + role + " LOGIN");
     if (!user.name().equals(OWNER_ROLE)) {
+      // A restored dump can name this role at any access level.
+      String writerRole = createWriterRole(connection, user);
       Queries.execute(
           connection,
           switch (user.access()) {
             case MIGRATION ->
                 "GRANT %1$s TO %2$s; ALTER ROLE %2$s SET role = %1$s".formatted(OWNER_ROLE, role);
-            case APPLICATION -> "GRANT kiloshard_application TO " + role;
+            case APPLICATION -> "GRANT kiloshard_application, %s TO %s".formatted(writerRole, role);
             case READ_ONLY -> "GRANT kiloshard_read_only TO " + role;
           });
     }

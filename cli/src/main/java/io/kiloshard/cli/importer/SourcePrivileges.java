@@ -15,15 +15,16 @@ import java.util.Map;
 
 /**
  * Gives each user what its access level allows and the source grants to the role of the same name.
- * What the source grants to PUBLIC goes to the access levels.
+ * What the source grants to PUBLIC goes to the access levels. A user's write privileges go to its
+ * {@link UserConfig#getWriterRole}, so that they depend on its current access level.
  */
 record SourcePrivileges(List<UserConfig> users) {
   private static final String LIST_SQL =
       """
-      WITH grantees (source_role, name, can_write) AS (
-        SELECT 'public', 'kiloshard_read_only', false UNION ALL SELECT 'public', 'kiloshard_application', true
+      WITH grantees (source_role, name, writer_role) AS (
+        SELECT 'public', 'kiloshard_read_only', NULL UNION ALL SELECT 'public', 'kiloshard_application', 'kiloshard_application'
         UNION ALL
-        SELECT name, name, can_write FROM unnest(?::text[], ?::bool[]) users (name, can_write) JOIN pg_roles ON rolname = name
+        SELECT name, name, writer_role FROM unnest(?::text[], ?::text[]) users (name, writer_role) JOIN pg_roles ON rolname = name
       ), objects AS (
         SELECT * FROM (
           SELECT oid, CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, relnamespace, relname::text, oid::regclass::text,
@@ -37,22 +38,24 @@ record SourcePrivileges(List<UserConfig> users) {
         ) o (oid, kind, namespace, entry_name, name, entry_type)
          WHERE format('%s %s.%s', entry_type, (SELECT nspname FROM pg_namespace WHERE oid = namespace), entry_name) = ANY (?::text[])
       ), grants AS (
-        SELECT o.name, format('; GRANT %s%s ON %s %s TO %I', privilege, CASE WHEN NOT is_whole THEN columns END, kind, o.name, g.name) AS sql
+        SELECT o.name, format('; GRANT %s%s ON %s %s TO %I', privilege, CASE WHEN NOT is_whole THEN columns END, kind, o.name,
+                              CASE WHEN is_write THEN writer_role ELSE g.name END) AS sql
           FROM objects o
           JOIN (VALUES ('TABLE', 'SELECT', false), ('TABLE', 'INSERT', true), ('TABLE', 'UPDATE', true), ('TABLE', 'DELETE', true),
-                       ('SEQUENCE', 'SELECT', false), ('SEQUENCE', 'USAGE', true), ('ROUTINE', 'EXECUTE', false)
+                       ('TABLE', 'TRUNCATE', true), ('SEQUENCE', 'SELECT', false), ('SEQUENCE', 'USAGE', true), ('SEQUENCE', 'UPDATE', true),
+                       ('ROUTINE', 'EXECUTE', false)
                ) p (kind, privilege, is_write) USING (kind)
-          JOIN grantees g ON (can_write OR NOT is_write) AND has_schema_privilege(source_role, namespace, 'USAGE'),
+          JOIN grantees g ON (writer_role IS NOT NULL OR NOT is_write) AND has_schema_privilege(source_role, namespace, 'USAGE'),
                LATERAL (SELECT CASE kind
                    WHEN 'TABLE' THEN has_table_privilege(source_role, o.oid, privilege)
                    WHEN 'ROUTINE' THEN has_function_privilege(source_role, o.oid, privilege)
                    -- The cluster calls nextval for an identity column with the writer's privileges.
-                   ELSE has_sequence_privilege(source_role, o.oid, privilege) OR is_write AND (
+                   ELSE has_sequence_privilege(source_role, o.oid, privilege) OR privilege = 'USAGE' AND (
                      has_sequence_privilege(source_role, o.oid, 'UPDATE') OR EXISTS (
                        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = o.oid AND deptype = 'i'
                           AND has_any_column_privilege(source_role, refobjid, 'INSERT'))) END) whole (is_whole),
                LATERAL (SELECT ' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')' FROM pg_attribute
-                         WHERE attrelid = o.oid AND attnum > 0 AND CASE WHEN kind = 'TABLE' AND privilege <> 'DELETE'
+                         WHERE attrelid = o.oid AND attnum > 0 AND CASE WHEN kind = 'TABLE' AND privilege NOT IN ('DELETE', 'TRUNCATE')
                                THEN has_column_privilege(source_role, o.oid, attnum, privilege) END) part (columns)
          WHERE is_whole OR columns IS NOT NULL
       )
@@ -76,8 +79,12 @@ record SourcePrivileges(List<UserConfig> users) {
       statement.setObject(
           2,
           users.stream()
-              .map(user -> user.access() == AccessLevel.APPLICATION)
-              .toArray(Boolean[]::new));
+              .map(
+                  user ->
+                      user.access() == AccessLevel.APPLICATION
+                          ? UserConfig.getWriterRole(user.name())
+                          : null)
+              .toArray(String[]::new));
       statement.setObject(3, plan.listLabels());
       statement.setString(4, ClusterConfig.IMPORT_USER_NAME);
       var scripts = new LinkedHashMap<String, String>();

@@ -2,8 +2,10 @@ package io.kiloshard.core.config;
 
 import static io.kiloshard.core.config.ConfigException.checkPresent;
 import static io.kiloshard.core.config.ConfigException.checkValue;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record UserConfig(
     String name, String password, AccessLevel access, @Nullable String previousPassword) {
+  private static final String WRITER_ROLE_PREFIX = "kiloshard_writer_";
+  private static final int MAX_ROLE_NAME_LENGTH = 63;
+
   public UserConfig {
     checkPresent(name, "name");
     checkPresent(password, "password");
@@ -35,6 +40,18 @@ public record UserConfig(
 
   public UserConfig(String name, String password, AccessLevel access) {
     this(name, password, access, null);
+  }
+
+  /**
+   * Returns the role that holds the write privileges which an import gives to {@code userName}. The
+   * user is a member only while its access is {@code application}.
+   */
+  public static String getWriterRole(String userName) {
+    String role = WRITER_ROLE_PREFIX + userName;
+    // No user name contains '$', and PostgreSQL would truncate a longer identifier.
+    return role.length() <= MAX_ROLE_NAME_LENGTH
+        ? role
+        : WRITER_ROLE_PREFIX + "$" + UUID.nameUUIDFromBytes(userName.getBytes(UTF_8));
   }
 
   public List<String> listPasswords() {

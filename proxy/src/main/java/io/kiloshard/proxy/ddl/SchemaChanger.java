@@ -4,8 +4,10 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.SchemaHistory;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -20,9 +22,11 @@ import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.LockedTables;
+import io.kiloshard.sql.ddl.RevokeGrantees;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.syntax.StatementSplitter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -69,7 +73,19 @@ final class SchemaChanger {
    */
   CompletableFuture<Result> applyChange(
       DdlStatement.SchemaChange change, List<String> replayStatements) {
-    return applyChange(change, replayStatements, /* isConcurrent= */ false);
+    RevokeGrantees grantees = RevokeGrantees.parseGrantees(change.sql());
+    if (grantees.names().isEmpty()) {
+      return applyChange(change, replayStatements, /* isConcurrent= */ false);
+    }
+    return listWriterRoles(grantees.names())
+        .thenCompose(
+            roles -> {
+              String sql = roles.isEmpty() ? change.sql() : grantees.addGrantees(roles);
+              return applyChange(
+                  new DdlStatement.SchemaChange(sql, change.kind()),
+                  List.of(sql),
+                  /* isConcurrent= */ false);
+            });
   }
 
   /** With {@code isConcurrent}, the claims of a new global key are filled beside writes. */
@@ -91,6 +107,29 @@ final class SchemaChanger {
                                 .rebuildTables(
                                     outdatedClaims, isConcurrent, this::applyInternalChange))
                     .thenApply(_ -> result));
+  }
+
+  /**
+   * Returns the writer roles of {@code userNames} that hold a privilege, and so exist on every
+   * shard. A REVOKE from a user also applies to them.
+   */
+  private CompletableFuture<List<String>> listWriterRoles(List<String> userNames) {
+    var roles = new ArrayList<String>();
+    return access
+        .visitValues(
+            access.executeBookkeeping(
+                catalog.shardIds().getFirst(),
+                """
+                SELECT rolname FROM pg_catalog.pg_roles r
+                 WHERE rolname OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.name[])
+                   AND EXISTS (SELECT FROM pg_catalog.pg_shdepend WHERE refobjid OPERATOR(pg_catalog.=) r.oid)
+                """,
+                SqlText.formatArray(userNames.stream().map(UserConfig::getWriterRole))),
+            name -> {
+              roles.add(new String(name, StandardCharsets.UTF_8));
+              return CompletableFuture.allOf();
+            })
+        .thenApply(_ -> roles);
   }
 
   /**

@@ -36,12 +36,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import loses nothing of either database, whatever happens between its steps. */
 class ImportSafetyTest {
   private static final String PASSWORD = "user-password";
+  private static final String LONG_USER_NAME = "u".repeat(63);
 
   private static TestCluster cluster;
   @TempDir Path directory;
@@ -61,6 +62,7 @@ class ImportSafetyTest {
             .withUser("reporting", PASSWORD, AccessLevel.READ_ONLY)
             .withUser("shop", PASSWORD, AccessLevel.APPLICATION)
             .withUser("demoted", PASSWORD, AccessLevel.APPLICATION)
+            .withUser(LONG_USER_NAME, PASSWORD, AccessLevel.APPLICATION)
             .withUser("stranger", PASSWORD, AccessLevel.APPLICATION)
             .start();
   }
@@ -476,34 +478,138 @@ class ImportSafetyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-imported-grant-outlasts-demotion.md",
-      withExceptions = AcceptedWriteException.class)
   void importedUserCannotWriteAfterItsDemotion() throws Exception {
     executeSql(
         source,
-        "CREATE ROLE demoted; CREATE TABLE drafts (id int PRIMARY KEY); GRANT ALL ON drafts TO demoted");
+        "CREATE ROLE demoted; CREATE TABLE drafts (id int PRIMARY KEY); CREATE SEQUENCE draft_ids",
+        "CREATE TABLE reviews (id int PRIMARY KEY); GRANT ALL ON drafts, reviews, draft_ids TO demoted");
+    writePlacement("tables: {drafts: {shard_key: id}, reviews: {shard_key: id}}");
     runImport("start");
     runImport("cutover");
+    executeSql(
+        target, "REVOKE DELETE ON drafts FROM demoted", "GRANT INSERT ON reviews TO demoted");
     String config = Files.readString(cluster.getConfigFile());
     String changedConfig =
         config.replaceFirst("(?s)(demoted.*?access: \")application", "$1read_only");
     assertThat(changedConfig).isNotEqualTo(config);
-    Files.writeString(cluster.getConfigFile(), changedConfig);
+
+    restartAgent(changedConfig);
+    // This shard replays the import's GRANT statements after the demotion.
+    cluster.runCommand("shard", "add");
+    try (Connection demoted = openUserConnection("demoted")) {
+      for (int id = 1; id <= 20; id++) {
+        assertSqlState("42501", demoted, "INSERT INTO drafts VALUES (" + id + ")");
+      }
+      assertSqlState("42501", demoted, "UPDATE drafts SET id = 1 WHERE id = 1");
+      assertSqlState("42501", demoted, "TRUNCATE drafts");
+      assertSqlState("42501", demoted, "SELECT nextval('draft_ids')");
+      // As in PostgreSQL, an explicit GRANT to the user does not depend on its memberships.
+      executeSql(demoted, "TABLE drafts", "INSERT INTO reviews SELECT generate_series(1, 20)");
+    }
+
+    restartAgent(config);
+    try (Connection promoted = openUserConnection("demoted")) {
+      executeSql(promoted, "INSERT INTO drafts SELECT generate_series(1, 20)");
+      for (int id = 1; id <= 20; id++) {
+        assertSqlState("42501", promoted, "DELETE FROM drafts WHERE id = " + id);
+      }
+    }
+    cluster.runCommand("shard", "remove", "shard-2");
+  }
+
+  private static void restartAgent(String config) throws IOException {
+    Files.writeString(cluster.getConfigFile(), config);
     cluster.stopNode("agent-0");
     cluster.startNode("agent-0");
     cluster.waitUntilReady();
+  }
 
-    try (Connection demoted = openUserConnection("demoted")) {
-      executeSql(demoted, "INSERT INTO drafts VALUES (1)");
-      throw new AcceptedWriteException();
-    } catch (SQLException e) {
-      assertThat(e.getSQLState()).isEqualTo("42501");
+  @Test
+  void revokeFromAUserRemovesItsImportedWritePrivileges() throws Exception {
+    executeSql(
+        source,
+        "CREATE ROLE shop; CREATE ROLE " + LONG_USER_NAME,
+        "CREATE SCHEMA crm; CREATE TABLE crm.leads (id int PRIMARY KEY, score int)",
+        "GRANT USAGE ON SCHEMA crm TO PUBLIC; GRANT SELECT ON crm.leads TO PUBLIC",
+        "GRANT INSERT, UPDATE (score), DELETE ON crm.leads TO shop, " + LONG_USER_NAME);
+    runImport("start");
+    runImport("cutover");
+    String insert = "INSERT INTO crm.leads VALUES (1, 1)";
+    String update = "UPDATE crm.leads SET score = 2";
+    String delete = "DELETE FROM crm.leads";
+
+    try (Connection shop = openUserConnection("shop");
+        Connection other = openUserConnection(LONG_USER_NAME)) {
+      executeSql(target, "BEGIN", "REVOKE ALL ON crm.leads FROM shop", "ROLLBACK");
+      executeSql(target, "REVOKE GRANT OPTION FOR INSERT ON crm.leads FROM shop");
+      executeSql(shop, insert, update, delete);
+
+      executeSql(target, "revoke update (score) on crm.leads from stranger, GROUP SHOP cascade");
+      assertSqlState("42501", shop, update);
+      executeSql(other, insert, update, delete);
+
+      executeSql(
+          target,
+          "REVOKE INSERT ON ALL TABLES IN SCHEMA crm FROM\"shop\", %s GRANTED BY kiloshard"
+              .formatted(LONG_USER_NAME));
+      assertSqlState("42501", shop, insert);
+      assertSqlState("42501", other, insert);
+      executeSql(shop, delete);
+      assertSqlState("42601", target, "REVOKE ALL ON crm.leads FROM shop,");
     }
   }
 
-  private static final class AcceptedWriteException extends Exception {
-    private static final long serialVersionUID = 1;
+  @Test
+  void importsThePrivilegesOfTruncateAndSetval() throws Exception {
+    executeSql(
+        source,
+        """
+        CREATE ROLE shop; CREATE ROLE reporting; CREATE ROLE stranger; CREATE SEQUENCE batch_ids;
+        CREATE TABLE batches (id int GENERATED BY DEFAULT AS IDENTITY PRIMARY KEY, owner int NOT NULL);
+        INSERT INTO batches (owner) SELECT generate_series(1, 20);
+        GRANT ALL ON batches, batch_ids TO shop, reporting;
+        GRANT SELECT, INSERT, UPDATE, DELETE ON batches TO stranger; GRANT USAGE ON batch_ids TO stranger
+        """);
+    writePlacement("tables: {batches: {shard_key: owner}}");
+    runImport("start");
+    runImport("cutover");
+
+    for (String name : List.of("reporting", "stranger")) {
+      try (Connection connection = openUserConnection(name)) {
+        assertSqlState("42501", connection, "TRUNCATE batches");
+        assertSqlState("42501", connection, "SELECT setval('batch_ids', 50)");
+        assertSqlState("42501", connection, "SELECT setval('batches_id_seq', 50)");
+      }
+    }
+    try (Connection shop = openUserConnection("shop")) {
+      executeSql(shop, "SELECT setval('batch_ids', 50)", "TRUNCATE batches");
+      executeSql(shop, "INSERT INTO batches VALUES (1, 2)");
+      assertThat(queryLong(shop, "SELECT count(*) FROM batches")).isOne();
+      assertThat(queryLong(shop, "SELECT nextval('batch_ids')")).isEqualTo(51);
+    }
+  }
+
+  /** The source has no TLS. */
+  @ParameterizedTest
+  @CsvSource({
+    "?sslmode=verify-full, prefer, the only URL parameters",
+    "'', verify-full, PGSSLMODE=verify-full is not supported",
+    "'', verify-ca, PGSSLMODE=verify-ca is not supported",
+    "'', require, does not support SSL"
+  })
+  void neverConnectsWithAWeakerSslMode(String urlQuery, String defaultMode, String expectedError)
+      throws Exception {
+    Process process =
+        CommandResult.startProcess(
+            Map.of("PGSSLMODE", defaultMode),
+            "import",
+            "check",
+            "--source=" + sourceUrl + urlQuery,
+            "--placement=" + directory.resolve("placement.yaml"),
+            "--data-dir=" + cluster.getDirectory());
+
+    assertThat(process.errorReader().lines().collect(joining())).contains(expectedError);
+    assertThat(process.waitFor()).isNotZero();
   }
 
   @Test
