@@ -14,3 +14,7 @@ the table.
 
 **Attempts and costs.** Requiring such tables to be empty would also refuse a renamed one. Deleting the rows would lose what the operator may want to load
 again.
+
+**Identity and serial columns.** A model tester later showed the same mistake for them (`accept_data_loss_replays_empty_table_ddl`). The replay of ADD COLUMN numbered the old rows from the
+shard's own sequence, so lookups by a routing ID missed them and `serial` values repeated. The replay now refuses that statement on a distributed table with rows, and the repair checks
+the values of each new routing ID. That costs two reads of the schema for each replayed ADD, and a scan of each renamed table that has a routing ID.

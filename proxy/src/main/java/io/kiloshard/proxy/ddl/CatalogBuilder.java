@@ -431,10 +431,7 @@ final class CatalogBuilder {
   }
 
   private void addRowChecks(Table table, Relation relation, Previous previous) {
-    if (table.isDistributed()
-        && relation.attributes().stream()
-            .filter(attribute -> attribute.usesSequence() || attribute.sequence() != null)
-            .anyMatch(attribute -> previous.findAttribute(attribute.number()) == null)) {
+    if (table.isDistributed() && relation.hasNewSequenceColumn(previous.relation())) {
       requireEmpty(table, "adding a column with an identity or a sequence");
     }
     if (table.kind() == Table.Kind.REFERENCE && relation.oid() == after.targetOid()) {

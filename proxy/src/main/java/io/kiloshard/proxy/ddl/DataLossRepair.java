@@ -97,6 +97,7 @@ final class DataLossRepair {
                           outside,
                           sourceId,
                           shard,
+                          List.of(getCatalog(shard.id()), getCatalog(sourceId)),
                           shard.id() == homeId,
                           shard.getPrimaryNode().name().equals(request.nodeName())
                               ? request.acceptedDropVersion()

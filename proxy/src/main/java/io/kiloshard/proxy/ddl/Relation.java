@@ -138,6 +138,13 @@ record Relation(
     return attributes.stream().filter(attribute -> attribute.number() == number).findAny();
   }
 
+  /** Tests for a column that {@code previous} lacks, and whose values come from a sequence. */
+  boolean hasNewSequenceColumn(Relation previous) {
+    return attributes.stream()
+        .filter(attribute -> attribute.usesSequence() || attribute.sequence() != null)
+        .anyMatch(attribute -> previous.findAttribute(attribute.number()).isEmpty());
+  }
+
   /**
    * Tests whether moves identify a row by all its columns. They replicate no computed column, and a
    * global primary key does not give the bucket.

@@ -40,11 +40,7 @@ record RowCheck(
     String routingId = Objects.requireNonNull(table.routingId());
     return requireNoRow(
         table,
-        "t.%s & %d <> %s"
-            .formatted(
-                SqlText.quoteIdentifier(routingId),
-                Buckets.MASK,
-                table.formatBucketExpression("t")),
+        formatForeignIdCondition(table),
         SqlException.unsupported(
             "column \""
                 + routingId
@@ -52,6 +48,15 @@ record RowCheck(
                 + table.name()
                 + " has values that do not carry their row's bucket",
             "Add shard key \"" + table.shardKey() + "\" to the unique constraint."));
+  }
+
+  /** Matches the rows of {@code t} whose routing ID does not carry their bucket. */
+  static String formatForeignIdCondition(Table table) {
+    return "t.%s & %d <> %s"
+        .formatted(
+            SqlText.quoteIdentifier(Objects.requireNonNull(table.routingId())),
+            Buckets.MASK,
+            table.formatBucketExpression("t"));
   }
 
   /** Foreign rows cannot fail the check. They are deleted, because the change relies on it. */

@@ -57,6 +57,7 @@ final class ShardJoiner {
    * The same for a member with an old disk. It has rows, so no statement may be replaced by one
    * that is equivalent only on empty tables.
    *
+   * @param catalogs those of the target and of the source
    * @param hasSequences whether the target holds the values of the cluster's sequences
    * @param acceptedDropVersion the last entry that may drop values of the target
    */
@@ -64,6 +65,7 @@ final class ShardJoiner {
       CatalogAccess access,
       int sourceShardId,
       ShardInfo target,
+      List<Catalog> catalogs,
       boolean hasSequences,
       long acceptedDropVersion) {
     var joiner = new ShardJoiner(access, access.gateway().getCatalog(), sourceShardId, target.id());
@@ -77,9 +79,16 @@ final class ShardJoiner {
                             : refuseDrop(replay, target, entry, sql))
                         .thenCompose(
                             _ ->
-                                hasSequences
-                                    ? replay.execute(target.id(), CheckTime.rewriteChecks(sql))
-                                    : joiner.replayStatement(replay, sql))
+                                OldRowPlacement.checkAddedColumns(
+                                    replay,
+                                    catalogs,
+                                    target,
+                                    sql,
+                                    () ->
+                                        hasSequences
+                                            ? replay.execute(
+                                                target.id(), CheckTime.rewriteChecks(sql))
+                                            : joiner.replayStatement(replay, sql)))
                         .exceptionally(
                             failure -> {
                               throw describeReplayError(SqlException.from(failure), target, sql);
