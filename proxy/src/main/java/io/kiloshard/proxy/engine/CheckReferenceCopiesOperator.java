@@ -70,7 +70,7 @@ record CheckReferenceCopiesOperator(
                         gateway.hasSingleSnapshot()
                             ? SqlState.SERIALIZATION_FAILURE
                             : SqlState.FEATURE_NOT_SUPPORTED,
-                        "the copies of reference table %s would differ after the triggers of a foreign key action"
+                        "the copies of reference table %s would differ after the triggers or defaults of a foreign key action"
                             .formatted(table.name()))
                     .withHint("Change the referencing rows with a statement of their own first.");
               }

@@ -259,7 +259,7 @@ final class ModifyReferenceOperator implements Operator {
         .anyMatch(result -> result.getAffectedRowCount() != rowCount)) {
       throw SqlException.unsupported(
           "the changed rows cannot be identified in every copy of reference table " + table.name(),
-          "Change fewer rows at once.");
+          "Leave the primary key unchanged, or change fewer rows at once.");
     }
   }
 }

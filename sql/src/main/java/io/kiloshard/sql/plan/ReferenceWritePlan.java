@@ -37,6 +37,12 @@ public final class ReferenceWritePlan {
   /** The columns that travel from the home copy to the others. */
   private final List<String> shippedNames;
 
+  /**
+   * Whether DO UPDATE can change a generated column of the primary key. The shipped values are then
+   * followed by whether the row was inserted, so that no copy inserts an updated row.
+   */
+  private final boolean mayRecomputeKey;
+
   private final String homeSql;
   private final boolean isInQuery;
 
@@ -67,10 +73,14 @@ public final class ReferenceWritePlan {
                 triggerNames)
             .distinct()
             .toList();
+    boolean shipsRows = isInsert && !storedNames.isEmpty();
+    mayRecomputeKey = shipsRows && !assignedNames.isEmpty() && !storedNames.containsAll(keyNames);
     shippedNames =
-        isInsert && !storedNames.isEmpty()
+        shipsRows && !mayRecomputeKey
             ? storedNames
-            : Stream.concat(keyNames.stream(), assignedNames.stream()).distinct().toList();
+            : Stream.concat(keyNames.stream(), (shipsRows ? storedNames : assignedNames).stream())
+                .distinct()
+                .toList();
     checkSupported(analysis);
     String qualifier = write.getSources().getFirst().getQualifier();
     String writeSql =
@@ -78,7 +88,8 @@ public final class ReferenceWritePlan {
             + (write.getItems().isEmpty() ? " RETURNING " : ", ")
             + shippedNames.stream()
                 .map(name -> formatShippedValue(qualifier, name))
-                .collect(joining(", "));
+                .collect(joining(", "))
+            + (mayRecomputeKey ? ", " + qualifier + ".xmax = 0" : "");
     homeSql = isInQuery ? formatQuery(analysis, write, writeSql, visibleColumnCount) : writeSql;
   }
 
@@ -91,7 +102,7 @@ public final class ReferenceWritePlan {
     Statement query = analysis.root().getStatement();
     CommonTable entry = ReferenceEntries.findEntry(analysis, write).orElseThrow();
     List<String> outputNames = write.getOutputNames();
-    int columnCount = outputNames.size() + shippedNames.size();
+    int columnCount = outputNames.size() + getColumnCount();
     var splicer = new Splicer(sql);
     int entryStart = entry.span().start();
     splicer.insertText(
@@ -110,7 +121,7 @@ public final class ReferenceWritePlan {
     return "%s SELECT *, %s, false FROM (%s) kiloshard_query UNION ALL SELECT %s%s, true FROM kiloshard_write"
         .formatted(
             splicer.renderSpan(new Span(query.span().start(), withEnd)),
-            formatRange(0, shippedNames.size(), _ -> "NULL"),
+            formatRange(0, getColumnCount(), _ -> "NULL"),
             sql.substring(withEnd, query.span().end()),
             "NULL, ".repeat(visibleColumnCount),
             formatRange(outputNames.size(), columnCount, index -> "c" + index));
@@ -139,12 +150,12 @@ public final class ReferenceWritePlan {
   }
 
   public int getColumnCount() {
-    return shippedNames.size();
+    return shippedNames.size() + (mayRecomputeKey ? 1 : 0);
   }
 
   /** Tests whether a returned value is a binary parameter, or else the text of one. */
   public boolean isShippedInBinary(int columnIndex) {
-    return hasExactBinaryForm(shippedNames.get(columnIndex));
+    return columnIndex == shippedNames.size() || hasExactBinaryForm(shippedNames.get(columnIndex));
   }
 
   private boolean hasExactBinaryForm(String name) {
@@ -166,7 +177,7 @@ public final class ReferenceWritePlan {
     if (isInsert) {
       String insert =
           "INSERT INTO %s AS target (%s) OVERRIDING SYSTEM VALUE %s"
-              .formatted(target, columns, formatValues(rowCount));
+              .formatted(target, formatList(table.listStoredColumnNames(), name -> name), formatInsertedRows(rowCount));
       return assignedNames.isEmpty()
           ? insert
           : "%s ON CONFLICT (%s) DO UPDATE SET %s"
@@ -183,6 +194,20 @@ public final class ReferenceWritePlan {
         ? "DELETE FROM %s AS target USING %s".formatted(target, join)
         : "UPDATE %s AS target SET %s FROM %s"
             .formatted(target, formatAssignments("changed"), join);
+  }
+
+  /** Leaves out an updated row whose key has changed, so that the row count differs. */
+  private String formatInsertedRows(int rowCount) {
+    return !mayRecomputeKey
+        ? formatValues(rowCount)
+        : "SELECT %s FROM (%s) AS changed (%s, kiloshard_is_inserted) WHERE kiloshard_is_inserted OR EXISTS (SELECT FROM %s AS existing WHERE %s = %s)"
+            .formatted(
+                formatList(table.listStoredColumnNames(), name -> name),
+                formatValues(rowCount),
+                formatList(shippedNames, name -> name),
+                table.name().toSql(),
+                formatIdentity("existing"),
+                formatIdentity("changed"));
   }
 
   private void checkSupported(Analysis analysis) {
@@ -231,6 +256,9 @@ public final class ReferenceWritePlan {
       var row = new StringJoiner(", ", "(", ")");
       for (String typeName : typeNames) {
         row.add("$" + ++parameterNumber + "::" + typeName);
+      }
+      if (mayRecomputeKey) {
+        row.add("$" + ++parameterNumber + "::pg_catalog.bool");
       }
       rows.add(row.toString());
     }

@@ -3,6 +3,7 @@ package io.kiloshard.sql.rewrite;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -21,6 +22,7 @@ import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes out the column defaults that cannot be left to the shard that stores the row. */
@@ -54,6 +56,23 @@ public final class InsertDefaults {
                         .anyMatch(
                             token ->
                                 token.isIdentifier() && Functions.isHomeWriterName(token.value())));
+  }
+
+  /**
+   * Tests whether a SET DEFAULT action of {@code table} can call a function or read a sequence, and
+   * so can assign another value on each shard.
+   */
+  public static boolean computesDefaultInAction(Table table) {
+    return Objects.requireNonNullElse(table.foreignKeys(), List.<ForeignKey>of()).stream()
+        .filter(ForeignKey::assignsDefaults)
+        .flatMap(key -> key.columns().stream())
+        .flatMap(name -> table.findColumn(name).stream())
+        .anyMatch(
+            column ->
+                column.isIdentity()
+                    || Lexer.tokenize(Objects.requireNonNullElse(column.defaultExpression(), ""))
+                        .stream()
+                        .anyMatch(token -> token.is("(")));
   }
 
   /** Writes out each SET column = DEFAULT that needs it. Returns null if none does. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -150,6 +151,55 @@ class InsertTest {
         "COMMIT");
 
     schema.assertSameRows("SELECT * FROM plans");
+  }
+
+  @Test
+  void upsertChangesNoGeneratedKeyOfAReferenceTable() throws SQLException {
+    schema.executeOnBoth(
+        "CREATE TABLE tags (name text, uses int DEFAULT 1, slug text GENERATED ALWAYS AS (lower(name)) STORED PRIMARY KEY) WITH (reference = true)",
+        "INSERT INTO tags (name) VALUES ('Old')");
+    String upsert = "INSERT INTO tags (name) VALUES %s ON CONFLICT (slug) DO UPDATE SET name = %s";
+
+    Sql.assertSqlState("0A000", connection, upsert.formatted("('other'), ('old')", "'New'"));
+
+    schema.assertSameRows(
+        upsert.formatted("('OLD'), ('Second')", "excluded.name, uses = tags.uses + 1 RETURNING *"));
+    schema.assertSameRows(
+        "WITH written AS (%s) SELECT * FROM written ORDER BY slug"
+            .formatted(upsert.formatted("('SECOND'), ('Third')", "excluded.name RETURNING *")));
+    assertThat(queryCopies("tags")).containsOnly("(OLD,2,old) (SECOND,1,second) (Third,1,third)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int DEFAULT floor(random() * 2)", "serial"})
+  void setDefaultLeavesTheCopiesOfAReferenceTableEqual(String type) throws SQLException {
+    Sql.executeSql(
+        connection,
+        "DROP TABLE IF EXISTS workers, pools",
+        "CREATE TABLE pools (id int PRIMARY KEY, code int UNIQUE) WITH (reference = true)",
+        "CREATE TABLE workers (id int PRIMARY KEY, pool %s REFERENCES pools (code) ON DELETE SET DEFAULT ON UPDATE SET DEFAULT) WITH (reference = true)"
+            .formatted(type),
+        "INSERT INTO pools SELECT n, n FROM generate_series(-2, 500) n",
+        "INSERT INTO workers (id) VALUES (0)",
+        "INSERT INTO workers SELECT n, -1 FROM generate_series(1, 60) n");
+
+    Sql.assertSqlState("0A000", connection, "DELETE FROM pools WHERE id = -1");
+    Sql.assertSqlState(
+        "0A000",
+        connection,
+        "INSERT INTO pools VALUES (-1, -3) ON CONFLICT (id) DO UPDATE SET code = excluded.code");
+
+    assertThat(Sql.executeUpdate(connection, "DELETE FROM pools WHERE id = -2")).isOne();
+    assertThat(Set.copyOf(queryCopies("workers"))).hasSize(1);
+  }
+
+  /** Returns the text of the table's rows on each shard. */
+  private static List<String> queryCopies(String tableName) throws SQLException {
+    return TestCluster.getShared()
+        .queryShards("SELECT string_agg(t::text, ' ' ORDER BY t) FROM inserts." + tableName + " t")
+        .stream()
+        .map(List::getFirst)
+        .toList();
   }
 
   @Test
