@@ -177,7 +177,10 @@ public final class ReferenceWritePlan {
     if (isInsert) {
       String insert =
           "INSERT INTO %s AS target (%s) OVERRIDING SYSTEM VALUE %s"
-              .formatted(target, formatList(table.listStoredColumnNames(), name -> name), formatInsertedRows(rowCount));
+              .formatted(
+                  target,
+                  formatList(table.listStoredColumnNames(), name -> name),
+                  formatInsertedRows(rowCount));
       return assignedNames.isEmpty()
           ? insert
           : "%s ON CONFLICT (%s) DO UPDATE SET %s"

@@ -18,6 +18,7 @@ import io.kiloshard.sql.plan.LockReferenceRowsNode;
 import io.kiloshard.sql.plan.LockReferenceRowsNode.RowLock;
 import io.kiloshard.sql.plan.LockReferenceTablesNode;
 import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.LockingClause;
 import io.kiloshard.sql.syntax.LockingClause.WaitPolicy;
@@ -87,6 +88,7 @@ final class ReferenceLockPlanner {
       }
     }
     return readTables.isEmpty()
+            && changedTables.stream().noneMatch(InsertDefaults::computesDefaultInAction)
         ? input
         : new CheckReferenceCopiesNode(
             sortTables(Stream.concat(readTables.stream(), changedTables.stream())),
