@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  * them.
  *
  * <p>A missing candidate may still match under a new key. If that cannot be decided, the result is
- * that of a later snapshot, as for a statement that began after the wait.
+ * that of a later snapshot, as for a statement that began after the wait. The same holds if a new
+ * row may have taken the key of a later candidate.
  */
 final class LimitedLock {
   /** Enough that a queue with this many other workers seldom needs a second read. */
@@ -44,6 +45,8 @@ final class LimitedLock {
   private final LongFunction<CompletableFuture<RowBatch>> unvalidatedReader;
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
   private final Function<RowBatch, CompletableFuture<Boolean>> ownLockTest;
+  private final Function<RowBatch, CompletableFuture<Boolean>> commitTest;
+  private final Runnable repetitionRequester;
   private final long rowCount;
   private final boolean skipsLockedRows;
   private final boolean hasImmutableKeys;
@@ -65,6 +68,13 @@ final class LimitedLock {
   /** How often each key was missing. A row can take it again. */
   private final Map<ByteBuffer, Integer> missCounts = new HashMap<>();
 
+  /** The keys that were locked after a wait, and so perhaps in rows that their read did not see. */
+  private final Set<ByteBuffer> lateKeys = new HashSet<>();
+
+  /** The new keys of candidates that a wait has locked. */
+  private final Set<ByteBuffer> followedKeys = new HashSet<>();
+
+  private boolean hasLockedSinceRead;
   private RowBatch pendingCandidates = RowBatch.EMPTY;
   private long missingCount;
 
@@ -80,6 +90,8 @@ final class LimitedLock {
    * @param rowLocker returns the complete results for those candidates that it could lock. Each row
    *     ends with the columns of its candidate
    * @param ownLockTest tests whether the transaction is known to have locked all the given rows
+   * @param commitTest tests whether a commit can have changed one of the given rows
+   * @param repetitionRequester throws if the statement will run again
    */
   LimitedLock(
       long rowCount,
@@ -90,7 +102,11 @@ final class LimitedLock {
       LongFunction<CompletableFuture<RowBatch>> candidateReader,
       LongFunction<CompletableFuture<RowBatch>> unvalidatedReader,
       Function<RowBatch, CompletableFuture<List<Result>>> rowLocker,
-      Function<RowBatch, CompletableFuture<Boolean>> ownLockTest) {
+      Function<RowBatch, CompletableFuture<Boolean>> ownLockTest,
+      Function<RowBatch, CompletableFuture<Boolean>> commitTest,
+      Runnable repetitionRequester) {
+    this.commitTest = commitTest;
+    this.repetitionRequester = repetitionRequester;
     this.rowCount = rowCount;
     this.ownLockTest = ownLockTest;
     this.candidateReader = candidateReader;
@@ -112,12 +128,17 @@ final class LimitedLock {
   private void runNextRound() {
     boolean needsRead = pendingCandidates.rowCount() == 0;
     boolean isComplete = missingCount <= 0 || (needsRead && !mayHaveMoreCandidates);
-    if (isComplete && !needsOrderCheck) {
+    if (isComplete && !needsOrderCheck && lateKeys.isEmpty()) {
       completion.complete(sortResults());
       return;
     }
     Futures.callSafely(
-            isComplete ? this::checkOrder : needsRead ? this::readCandidates : this::lockCandidates)
+            () -> {
+              if (isComplete) {
+                return needsOrderCheck ? checkOrder() : checkLateKeys();
+              }
+              return needsRead ? readCandidates() : lockCandidates();
+            })
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
@@ -192,6 +213,37 @@ final class LimitedLock {
             });
   }
 
+  /**
+   * A row that was deleted and inserted again is no part of the first snapshot. If the result may
+   * have one, it must be that of the current snapshot.
+   */
+  private CompletableFuture<Void> checkLateKeys() {
+    RowBatch candidates = encodeCandidates(List.copyOf(lateKeys));
+    lateKeys.clear();
+    if (!isSorted && missingCount <= 0) {
+      return CompletableFuture.allOf();
+    }
+    return commitTest
+        .apply(candidates)
+        .thenCompose(
+            hasCommit ->
+                hasCommit
+                    ? unvalidatedReader
+                        .apply(Math.min(rowCount, lockedKeys.size() + 1))
+                        .thenAccept(this::requireLeadingRows)
+                    : CompletableFuture.allOf());
+  }
+
+  private void requireLeadingRows(RowBatch rows) {
+    List<ByteBuffer> keys = listCandidates(rows);
+    List<Integer> indexes =
+        keys.stream().map(key -> candidateIndexes.getOrDefault(key, -1)).toList();
+    if (!lockedKeys.containsAll(keys)
+        || hasImmutableKeys && !indexes.equals(indexes.stream().sorted().toList())) {
+      repetitionRequester.run();
+    }
+  }
+
   /** Returns the candidate of each locked row. */
   private List<ByteBuffer> listKeys(Result result) {
     return listCandidates(
@@ -206,6 +258,8 @@ final class LimitedLock {
   }
 
   private void adoptCandidates(RowBatch rows) {
+    lateKeys.clear();
+    hasLockedSinceRead = false;
     List<ByteBuffer> found = listCandidates(rows);
     pendingCandidates = encodeCandidates(found.stream().filter(seenCandidates::add).toList());
     mayHaveMoreCandidates = rows.rowCount() == prefixLength;
@@ -235,9 +289,14 @@ final class LimitedLock {
                   .forEach(lockedResults::add);
               missingCount -= lockedCount;
               mayHaveMoreCandidates |= lockedCount < count && skipsLockedRows;
-              if (missingCount <= 0 && !needsOrderCheck || skipsLockedRows) {
+              if (missingCount <= 0 && !needsOrderCheck && !hasLockedSinceRead || skipsLockedRows) {
                 return CompletableFuture.allOf();
               }
+              if (hasLockedSinceRead) {
+                results.forEach(result -> lateKeys.addAll(listKeys(result)));
+                lateKeys.removeAll(followedKeys);
+              }
+              hasLockedSinceRead = true;
               List<ByteBuffer> missingKeys = recordLockedKeys(candidates, results);
               return lockedCount >= count || hasImmutableKeys
                   ? CompletableFuture.allOf()
@@ -286,8 +345,11 @@ final class LimitedLock {
                   keepsSnapshot -> {
                     pending.forEach(seenCandidates::remove);
                     if (!keepsSnapshot) {
+                      // Only a read whose candidates have all been tried needs a longer prefix.
+                      prefixLength = length;
                       return readCandidates();
                     }
+                    followedKeys.addAll(newKeys);
                     List<ByteBuffer> next = Stream.concat(newKeys.stream(), kept.stream()).toList();
                     seenCandidates.addAll(next);
                     pendingCandidates = encodeCandidates(next);

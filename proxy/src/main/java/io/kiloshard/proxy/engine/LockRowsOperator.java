@@ -3,12 +3,16 @@ package io.kiloshard.proxy.engine;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.merge.RowRange;
+import io.kiloshard.proxy.routing.CommitWatch;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.LimitClause;
@@ -16,6 +20,7 @@ import io.kiloshard.sql.plan.LockCalls;
 import io.kiloshard.sql.plan.MergeSortNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -59,7 +64,9 @@ record LockRowsOperator(
                                 context, results.getContext().getGateway().withoutValidation()),
                             count),
                     batch -> lockCandidates(results, batch),
-                    batch -> hasLockedRows(results, batch))
+                    batch -> hasLockedRows(results, batch),
+                    batch -> hasSeenCommit(results, batch),
+                    context.getGateway()::requestRepetition)
                 .lockRows()
                 .thenCompose(locked -> locker.mergeResults(locked, rows)));
   }
@@ -125,6 +132,25 @@ record LockRowsOperator(
                         .thenApply(result -> result.rows().rowCount() > 0));
   }
 
+  /** Tests whether the buckets of {@code rows} have had a commit since the statement began. */
+  private CompletableFuture<Boolean> hasSeenCommit(IntermediateResults results, RowBatch rows) {
+    List<TableName> tables =
+        locker.createCall(bindCandidates(results, rows)).statement().effects().readTables();
+    if (tables == null || tables.size() != 1) {
+      return completedFuture(false);
+    }
+    var watch = new CommitWatch(tables.getFirst());
+    ShardCall probe =
+        ShardCall.ofText(ShardStatement.Access.READ, "SELECT")
+            .withEffects(new Effects(tables, List.of(), Set.of()));
+    return results
+        .getContext()
+        .getGateway()
+        .withWatch(watch)
+        .scatterCall(BucketSet.of(LimitedLock.listBuckets(rows)), _ -> probe)
+        .thenApply(_ -> watch.hasSeenCommit());
+  }
+
   private Parameters bindCandidates(IntermediateResults results, RowBatch rows) {
     var arrays = new ColumnArrays(candidates.node().columns());
     arrays.appendRows(rows);
@@ -133,6 +159,10 @@ record LockRowsOperator(
 
   private CompletableFuture<List<Result>> lockCandidates(
       IntermediateResults results, RowBatch rows) {
+    if (!skipsLockedRows) {
+      // After a wait in the agent, the lock could find another row under a candidate's key.
+      results.getContext().getGateway().validateNextLock();
+    }
     return locker
         .readShards(
             results.getContext(),

@@ -42,6 +42,7 @@ final class ReadValidator {
   private static final int MIN_HOLD_MILLIS = 100;
   private static final int MAX_HOLD_MILLIS = 5000;
   private static final int NO_SAVEPOINT = -1;
+  private static final int MAX_REQUESTED_REPETITION_COUNT = 2;
 
   /** The key of the rounds that are no part of the statement's result. */
   static final Object UNVALIDATED_KEY = new Object();
@@ -154,6 +155,9 @@ final class ReadValidator {
 
   /** Set once an attempt was rejected because it did not lock the existing keys that it found. */
   private boolean locksExistingKeys;
+
+  /** Includes those of earlier attempts. */
+  private int requestedRepetitionCount;
 
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
@@ -363,6 +367,7 @@ final class ReadValidator {
   /** Adopts the locks that earlier attempts needed: the writes of the one that got furthest. */
   void adoptLocks(ReadValidator previous) {
     locksExistingKeys = previous.locksExistingKeys;
+    requestedRepetitionCount = previous.requestedRepetitionCount;
     needsTransaction = previous.needsTransaction;
     WriteLocks earlier = previous.earlierWriteLocks;
     earlierWriteLocks =
@@ -485,6 +490,18 @@ final class ReadValidator {
 
   boolean isUnused() {
     return plan == null && roundCount == 0 && !hasWritten;
+  }
+
+  /** See {@link ShardGateway#requestRepetition}. */
+  void requestRepetition() {
+    if (requestedRepetitionCount < MAX_REQUESTED_REPETITION_COUNT && canRepeatAttempt()) {
+      requestedRepetitionCount++;
+      throw new ReadConflictException();
+    }
+  }
+
+  void validateNextLock() {
+    hasScannedUnlockedRows |= canRepeatAttempt();
   }
 
   /** Lets the next round replace the rows of all earlier ones. */

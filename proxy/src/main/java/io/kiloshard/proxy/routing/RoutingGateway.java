@@ -327,6 +327,16 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public void requestRepetition() {
+    getSession().getStatement().reads.requestRepetition();
+  }
+
+  @Override
+  public void validateNextLock() {
+    getSession().getStatement().reads.validateNextLock();
+  }
+
+  @Override
   public void supersedeReads() {
     getSession().getStatement().reads.supersedeRounds();
   }

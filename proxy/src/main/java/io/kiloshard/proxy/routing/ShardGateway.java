@@ -110,6 +110,15 @@ public interface ShardGateway extends ScatterGateway {
   boolean canSpeculate();
 
   /**
+   * Throws a {@link ReadConflictException}, unless the statement cannot run again, or has done so
+   * twice after this call. It is for results that may well be right.
+   */
+  void requestRepetition();
+
+  /** Validates the next lock or write against the reads that have selected its rows. */
+  void validateNextLock();
+
+  /**
    * Declares that the statement's next call reads again all that it uses of the earlier calls'
    * rows, so that the two need not agree on one shard.
    */

@@ -776,6 +776,73 @@ class WaitingWriteTest {
     query.get();
   }
 
+  /**
+   * The holder replaces all rows, and adds a first one. The first snapshot gives no row, and a
+   * later one priority 0. A reservation makes the first lock wait in the agent, without a snapshot.
+   */
+  @ParameterizedTest
+  @CsvSource({"id, false", "'id, line', false", "id, true"})
+  void limitedLockReturnsNoReplacementBehindANewRow(String key, boolean hasEscrow)
+      throws Exception {
+    String insert = "INSERT INTO jobs VALUES (%d, %d)";
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int, priority int, line int DEFAULT 1, stock int DEFAULT 9, PRIMARY KEY (%s)) WITH (shard_key = 'id')"
+            .formatted(key),
+        "ALTER TABLE jobs ALTER stock SET (escrow = %b)".formatted(hasEscrow),
+        insert.formatted(bank.getKey(0), 1),
+        insert.formatted(bank.getKey(1), 2),
+        "BEGIN",
+        "UPDATE jobs SET stock = stock - 1 WHERE id = " + bank.getKey(0));
+    var rows = new AtomicReference<List<List<String>>>();
+    Future<?> query =
+        bank.startTask(
+            1,
+            connection ->
+                rows.set(
+                    queryRows(
+                        connection,
+                        "SELECT priority FROM jobs ORDER BY priority LIMIT 1 FOR UPDATE")));
+    if (hasEscrow) {
+      waitForQueuedStatement(0);
+      executeSql(holder, "DELETE FROM jobs", insert.formatted(bank.getKey(0), 1));
+    } else {
+      Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
+      executeSql(holder, "DELETE FROM jobs");
+    }
+    executeSql(
+        holder, insert.formatted(bank.getKey(1), 2), insert.formatted(bank.getKey(2), 0), "COMMIT");
+    query.get();
+
+    assertThat(rows.get()).isIn(List.of(), List.of(List.of("0")));
+  }
+
+  /** The second row is locked beside the first, so the replaced third row completes the result. */
+  @Test
+  void limitedLockReturnsNoReplacementThatSortsLater() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int PRIMARY KEY, priority int) WITH (shard_key = 'id')",
+        "INSERT INTO jobs SELECT n, n FROM generate_series(1, 4) n",
+        "BEGIN",
+        "DELETE FROM jobs WHERE id IN (1, 3)");
+    var priorities = new AtomicReference<List<String>>();
+    Future<?> query =
+        startWaiter(
+            connection ->
+                priorities.set(
+                    queryRows(
+                            connection,
+                            "SELECT priority FROM jobs ORDER BY priority LIMIT 2 FOR UPDATE")
+                        .stream()
+                        .map(List::getFirst)
+                        .toList()));
+    executeSql(holder, "INSERT INTO jobs VALUES (3, 9)", "COMMIT");
+    query.get();
+
+    assertThat(priorities.get()).containsExactly("2", "4");
+  }
+
   /** The holder moves the first row to the end. A key that can change leads to a later snapshot. */
   @ParameterizedTest
   @CsvSource({"id, 2", "'id, line', 3"})
