@@ -295,6 +295,23 @@ public final class SessionGateway extends RoutingGateway {
             expected);
   }
 
+  /** Runs the SET CONSTRAINTS {@code call} on every shard that the transaction can use. */
+  public CompletableFuture<?> setConstraintModes(ShardCall call) {
+    Transaction current = transaction;
+    if (current == null || !current.isSerializable()) {
+      return executeOnShards(getCatalog().shardIds(), call);
+    }
+    if (current.hasSnapshot()) {
+      return executeOnAnyShard(call);
+    }
+    current.checkInitialCallAllowed();
+    SessionSettings callSettings = settings;
+    // The transaction has no shard yet, so another one checks the constraints' names.
+    return withoutTransaction()
+        .runAtomically(check -> check.executeOnAnyShard(call))
+        .thenRun(() -> current.addInitialCall(call, callSettings));
+  }
+
   /** Returns the shards on which the transaction may have queued deferred checks or triggers. */
   public List<Integer> listShardsWithDeferredEvents() {
     Transaction current = transaction;

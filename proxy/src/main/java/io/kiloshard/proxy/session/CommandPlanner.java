@@ -7,7 +7,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.PreparedQuery;
-import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.sql.command.Command;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +34,6 @@ final class CommandPlanner {
     };
   }
 
-  /** Runs on every shard, because any of them may join the transaction later. */
   private static CompletableFuture<?> setConstraints(Session session, String sql) {
     if (!session.isInTransactionBlock()) {
       session
@@ -43,12 +42,11 @@ final class CommandPlanner {
               SqlState.NO_ACTIVE_TRANSACTION,
               "SET CONSTRAINTS can only be used in transaction blocks");
     }
-    ShardGateway gateway = session.getGateway();
+    SessionGateway gateway = session.getGateway();
     ShardCall call =
         ShardCall.ofText(ShardStatement.Access.WRITE, sql).withWriteScope(WriteScope.EMPTY);
     // Without earlier changes it has nothing to check, and like LOCK takes no snapshot.
-    return gateway.executeOnShards(
-        gateway.getCatalog().shardIds(),
+    return gateway.setConstraintModes(
         gateway.markEffects().transactionChangeCount() == 0
             ? call.withEffects(new Effects(List.of(), List.of(), Set.of(Effects.Flag.LOCKS_TABLES)))
             : call);

@@ -42,6 +42,9 @@ final class Participant {
   /** How many of the transaction's savepoints exist on the shard. They are created on demand. */
   int savepointCount;
 
+  /** How many of the transaction's initial calls have run on the shard. */
+  int initialCallCount;
+
   Participant(int shardId) {
     this.shardId = shardId;
   }

@@ -43,12 +43,15 @@ public final class Transaction {
 
   private record Savepoint(int creationIndex, @Nullable Catalog stagedCatalog, long changeCount) {}
 
+  private record InitialCall(ShardCall call, SessionSettings settings) {}
+
   private final ShardClient client;
   private final long sessionId;
   private final TransactionId id =
       new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<InitialCall> initialCalls = new ArrayList<>(0);
   private int createdSavepointCount;
   private int statementSavepointIndex = -1;
 
@@ -140,7 +143,25 @@ public final class Transaction {
 
   /** Whether a new transaction could replace this one. */
   public boolean isUnused() {
-    return participants.isEmpty() && savepoints.isEmpty();
+    return participants.isEmpty() && savepoints.isEmpty() && initialCalls.isEmpty();
+  }
+
+  public boolean isSerializable() {
+    return isolation == Isolation.SERIALIZABLE;
+  }
+
+  /** No rollback to a savepoint can undo an initial call. */
+  public void checkInitialCallAllowed() {
+    if (!savepoints.isEmpty()) {
+      throw SqlException.unsupported(
+          "at isolation level serializable, SET CONSTRAINTS cannot follow SAVEPOINT before the first use of a table",
+          "Set the constraints before the first savepoint.");
+    }
+  }
+
+  /** Makes {@code call} precede the transaction's first request to each shard. */
+  public void addInitialCall(ShardCall call, SessionSettings callSettings) {
+    initialCalls.add(new InitialCall(call, callSettings));
   }
 
   public boolean hasSnapshot() {
@@ -355,6 +376,21 @@ public final class Transaction {
 
   private CompletableFuture<ShardReply> sendAfterSavepoints(
       Participant participant, Function<Participation, ShardRequest> requestFactory) {
+    if (participant.initialCallCount < initialCalls.size()) {
+      InitialCall initial = initialCalls.get(participant.initialCallCount);
+      // The access mode can have changed since the call.
+      SessionSettings callSettings =
+          initial.settings().equals(settings) ? settings : allowWrites(initial.settings());
+      return sendCommand(participant, initial.call(), callSettings)
+          .thenCompose(
+              reply -> {
+                if (!(reply instanceof ShardReply.Completed)) {
+                  return CompletableFuture.completedFuture(reply);
+                }
+                participant.initialCallCount++;
+                return sendAfterSavepoints(participant, requestFactory);
+              });
+    }
     if (participant.savepointCount >= savepoints.size()) {
       return sendNow(participant, requestFactory);
     }
@@ -372,6 +408,11 @@ public final class Transaction {
   private CompletableFuture<ShardReply> sendSavepointCommand(
       Participant participant, Action command, int savepointIndex) {
     ShardCall call = new SavepointCommand(command, "level_" + savepointIndex).createCall();
+    return sendCommand(participant, call, getSavepointSettings());
+  }
+
+  private CompletableFuture<ShardReply> sendCommand(
+      Participant participant, ShardCall call, SessionSettings callSettings) {
     long catalogVersion = client.getView().getCatalog().version();
     return sendNow(
         participant,
@@ -379,7 +420,7 @@ public final class Transaction {
             new ShardRequest.Execute(
                 participant.shardId,
                 call,
-                getSavepointSettings(),
+                callSettings,
                 null,
                 BucketSet.EMPTY,
                 catalogVersion,

@@ -388,6 +388,41 @@ class TransactionStateTest {
     assertThat(queryLong(connection, "SELECT sum(price) FROM state_seats")).isEqualTo(40);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET CONSTRAINTS state_rank DEFERRED",
+        "SET CONSTRAINTS ALL DEFERRED; SELECT 1; SAVEPOINT step; TABLE state_ranks; ROLLBACK TO step",
+        "SELECT 1; SET CONSTRAINTS ALL DEFERRED",
+        "UPDATE state_ranks SET rank = rank; SET CONSTRAINTS ALL DEFERRED"
+      })
+  void serializableTransactionDefersAConstraint(String firstSql) throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE state_ranks (id int, rank int CONSTRAINT state_rank UNIQUE DEFERRABLE)",
+        "INSERT INTO state_ranks VALUES (1, 1), (2, 2)");
+    try {
+      executeSql(
+          connection,
+          "BEGIN ISOLATION LEVEL SERIALIZABLE",
+          firstSql,
+          "UPDATE state_ranks SET rank = 2 WHERE id = 1",
+          "SAVEPOINT duplicate");
+      assertSqlState("23505", connection, "SET CONSTRAINTS ALL IMMEDIATE");
+      executeSql(
+          connection,
+          "ROLLBACK TO duplicate",
+          "UPDATE state_ranks SET rank = 1 WHERE id = 2",
+          "COMMIT",
+          "BEGIN ISOLATION LEVEL SERIALIZABLE");
+      assertSqlState("42704", connection, "SET CONSTRAINTS state_missing DEFERRED");
+
+      assertThat(queryLong(rival, "SELECT id FROM state_ranks WHERE rank = 1")).isEqualTo(2);
+    } finally {
+      executeSql(connection, "ROLLBACK", "DROP TABLE state_ranks");
+    }
+  }
+
   /** An escrow reservation makes its shard decide the commit. */
   @Test
   void transactionCommitsItsWritesAfterBecomingReadOnly() throws SQLException {
