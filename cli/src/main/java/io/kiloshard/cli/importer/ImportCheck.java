@@ -157,6 +157,11 @@ public final class ImportCheck {
           "run ALTER TABLE %s REPLICA IDENTITY FULL on the source, or give it a primary key"
               .formatted(name));
     }
+    if (table.hasVirtualColumn() && !plan.hasKeyBeforeRows(table)) {
+      problems.add(
+          "give table %s a primary key, or make its virtual generated columns STORED"
+              .formatted(table.name()));
+    }
     String shardKey = plan.shardKeys().get(table.rootName());
     if (shardKey != null
         && table.storedColumns().contains(shardKey)

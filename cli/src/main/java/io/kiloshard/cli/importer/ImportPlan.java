@@ -65,6 +65,16 @@ record ImportPlan(
                   table, "keep_ids = true, shard_key = " + SqlText.quoteLiteral(keys.getFirst())));
         }
       }
+      // Without that key, such a table rejects the DELETE statements that apply the changes.
+      List<Entry> primaryKeys =
+          afterRows.stream()
+              .filter(
+                  entry ->
+                      tables.stream()
+                          .anyMatch(table -> table.hasVirtualColumn() && isPrimaryKey(entry, table)))
+              .toList();
+      afterRows.removeAll(primaryKeys);
+      beforeRows.addAll(primaryKeys);
       return new ImportPlan(placement, tables, shardKeys, beforeRows, afterRows);
     }
   }
@@ -81,6 +91,11 @@ record ImportPlan(
 
   boolean isReference(SourceTable table) {
     return placement.findEntry(table.rootName()).filter(PlacementFile.Entry::reference).isPresent();
+  }
+
+  /** Tests whether {@link #beforeRows} creates the primary key of {@code table}. */
+  boolean hasKeyBeforeRows(SourceTable table) {
+    return beforeRows.stream().anyMatch(entry -> isPrimaryKey(entry, table));
   }
 
   /** Returns all schema statements, which a resumed import must find unchanged. */

@@ -32,7 +32,8 @@ record SourceTable(
     List<String> values,
     Map<String, BaseType> searchableColumns,
     List<String> generatedValues,
-    boolean hasIdentity) {
+    boolean hasIdentity,
+    boolean hasVirtualColumn) {
 
   /** Both names are qualified. */
   record BaseType(String name, String equalityOperator, boolean isOfDomain) {}
@@ -43,7 +44,8 @@ record SourceTable(
              ARRAY(SELECT 't.' || quote_ident(attname) FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
              c.relreplident = 'f' OR EXISTS (
                SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate
-                  AND CASE c.relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END)
+                  AND CASE c.relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END),
+             EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
         FROM pg_class c
         JOIN pg_namespace n ON n.oid = c.relnamespace
         JOIN pg_class r ON r.oid = coalesce(pg_partition_root(c.oid), c.oid)
@@ -86,7 +88,8 @@ record SourceTable(
                   readStrings(row, 7),
                   readBaseTypes(row, 8),
                   readStrings(row, 9),
-                  row.getBoolean(10)));
+                  row.getBoolean(10),
+ row.getBoolean(11)));
         }
       }
     }

@@ -29,8 +29,8 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
       for (SourceTable table : plan.listLeafTables()) {
         String name = table.name().toSql();
         long pageCount = BucketRows.countPages(connection, table.name());
-        // A reference table has its primary key already, which a duplicate would violate.
-        long rangeSize = plan.isReference(table) ? Integer.MAX_VALUE : PAGES_PER_RANGE;
+        // These tables have their primary key already, which a duplicate would violate.
+        long rangeSize = plan.isReference(table) || table.hasVirtualColumn() ? Integer.MAX_VALUE : PAGES_PER_RANGE;
         for (long start = 0; start < pageCount; start += rangeSize) {
           String step = "copy " + name + " from page " + start;
           String condition = "true" + BucketRows.formatPageRange(start, start + rangeSize);

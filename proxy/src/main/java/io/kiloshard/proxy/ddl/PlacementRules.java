@@ -13,6 +13,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.ddl.AddedForeignKey;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Refuses schemas whose constraints one shard cannot enforce, or whose rows a move would lose. */
@@ -28,14 +29,6 @@ final class PlacementRules {
     Table table = catalog.findTable(relation.name()).orElseThrow();
     if (relation.unsupportedFeature() != null) {
       throw createError(table, relation.unsupportedFeature(), "Use a plain, permanent table.");
-    }
-    // PostgreSQL would reject every UPDATE and DELETE, because the table is published for moves.
-    if (relation.needsFullIdentity(table)
-        && relation.attributes().stream().anyMatch(Relation.Attribute::virtual)) {
-      throw createError(
-          table,
-          "a virtual generated column without a primary key of plain columns",
-          "Declare the column STORED, or add a primary key that is not deferrable.");
     }
     if (table.kind() == Kind.REFERENCE
         && !(mayLackKey && table.findPrimaryKey().isEmpty())
@@ -69,6 +62,34 @@ final class PlacementRules {
     for (ForeignKey key : relation.foreignKeys()) {
       checkForeignKey(table, key, catalog.findTable(key.target()).orElseThrow());
     }
+  }
+
+  /**
+   * Refuses a table whose UPDATE and DELETE statements PostgreSQL would reject, because it is
+   * published for moves. A dump adds the primary key last, so {@code isRestoringDump} lets the table
+   * lack it, and later statements leave that state to the restore.
+   */
+  static void checkVirtualColumns(
+      Catalog catalog, Relation relation, Optional<Relation> previous, boolean isRestoringDump) {
+    Table table = catalog.findTable(relation.name()).orElseThrow();
+    if (hasVirtualColumn(relation)
+        && relation.needsFullIdentity(table)
+        && !(lacksPrimaryKey(relation)
+            && (isRestoringDump
+                || previous.filter(old -> hasVirtualColumn(old) && lacksPrimaryKey(old)).isPresent()))) {
+      throw createError(
+          table,
+          "a virtual generated column without a primary key of plain columns",
+          "Declare the column STORED, or add a primary key that is neither deferrable nor a global unique key.");
+    }
+  }
+
+  private static boolean hasVirtualColumn(Relation relation) {
+    return relation.attributes().stream().anyMatch(Relation.Attribute::virtual);
+  }
+
+  private static boolean lacksPrimaryKey(Relation relation) {
+    return relation.indexes().stream().noneMatch(Index::primary);
   }
 
   /** Whether PostgreSQL's implicit conversion leaves every value in its bucket. */

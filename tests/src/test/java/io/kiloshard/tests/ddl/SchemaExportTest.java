@@ -6,6 +6,7 @@ import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.postgres.PostgresInstallation;
@@ -87,6 +88,37 @@ class SchemaExportTest {
     assertThat(TransferLoad.checkState(connection)).isPositive();
     assertSqlState(
         "23505", connection, "INSERT INTO orders (buyer, merchant, code) VALUES (99, 0, '1')");
+  }
+
+  @Test
+  void dumpRestoresAVirtualColumn() throws Exception {
+    assumeTrue(connection.getMetaData().getDatabaseMajorVersion() >= 18);
+    String columns = "(id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (2 * id) VIRTUAL)";
+    executeSql(
+        connection,
+        "CREATE TABLE sharded_values " + columns + " WITH (shard_key = 'id')",
+        "CREATE TABLE home_values " + columns,
+        "INSERT INTO sharded_values VALUES (1), (2)",
+        "INSERT INTO home_values VALUES (3)");
+    try {
+      String dump = runProgram("pg_dump", "", "--clean", "--table=*_values");
+      runProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
+
+      assertThat(queryLong(connection, "DELETE FROM sharded_values WHERE id = 2 RETURNING doubled"))
+          .isEqualTo(4);
+      assertThat(queryLong(connection, "DELETE FROM home_values RETURNING doubled")).isEqualTo(6);
+      assertSqlState("0A000", connection, "ALTER TABLE home_values DROP CONSTRAINT home_values_pkey");
+
+      // Other sessions' DDL continues while a restore has not added the key yet.
+      executeSql(
+          connection,
+          "SET check_function_bodies = off",
+          "ALTER TABLE home_values DROP CONSTRAINT home_values_pkey",
+          "RESET check_function_bodies",
+          "ALTER TABLE sharded_values ADD note text");
+    } finally {
+      executeSql(connection, "DROP TABLE IF EXISTS sharded_values, home_values");
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.testing.Polling;
@@ -751,6 +752,45 @@ class ImportSafetyTest {
     executeSql(source, "UPDATE bills SET net = net");
     runImport("cutover");
     assertThat(queryLong(target, "SELECT tax FROM bills")).isEqualTo(19);
+  }
+
+  @Test
+  void importsVirtualColumnsOfTablesWithAPrimaryKey() throws Exception {
+    assumeTrue(source.getMetaData().getDatabaseMajorVersion() >= 18);
+    List<String> tables = List.of("home", "sharded", "copied", "parted");
+    String columns = "(id int PRIMARY KEY, n int, doubled int GENERATED ALWAYS AS (2 * n) VIRTUAL)";
+    executeSql(source, "CREATE SCHEMA computed; SET search_path = computed");
+    for (String table : tables) {
+      executeSql(
+          source,
+          "CREATE TABLE " + table + columns + (table.equals("parted") ? " PARTITION BY RANGE (id)" : ""));
+    }
+    executeSql(
+        source,
+        "CREATE TABLE part PARTITION OF parted DEFAULT",
+        "CREATE TABLE keyless " + columns.replace(" PRIMARY KEY", ""),
+        "ALTER TABLE keyless REPLICA IDENTITY FULL");
+    String placement =
+        "tables: {computed.sharded: {shard_key: %s}, computed.copied: {reference: true}, computed.parted: {shard_key: id}}";
+    writePlacement(placement.formatted("n"));
+    assertThat(tryImport("check").output())
+        .contains("give table computed.keyless a primary key", "sharded_pkey");
+
+    executeSql(source, "DROP TABLE keyless");
+    writePlacement(placement.formatted("id"));
+    for (String table : tables) {
+      executeSql(source, "INSERT INTO " + table + " SELECT n, n FROM generate_series(1, 9) n");
+    }
+    runImport("start");
+    for (String table : tables) {
+      executeSql(source, "UPDATE " + table + " SET n = 0 WHERE id < 3", "DELETE FROM " + table + " WHERE id = 9");
+    }
+    runImport("cutover");
+
+    for (String table : tables) {
+      String query = "SELECT * FROM computed." + table + " ORDER BY id";
+      assertThat(queryRows(target, query)).hasSize(8).isEqualTo(queryRows(source, query));
+    }
   }
 
   @Test
