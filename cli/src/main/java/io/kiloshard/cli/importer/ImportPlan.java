@@ -71,7 +71,8 @@ record ImportPlan(
               .filter(
                   entry ->
                       tables.stream()
-                          .anyMatch(table -> table.hasVirtualColumn() && isPrimaryKey(entry, table)))
+                          .anyMatch(
+                              table -> table.hasVirtualColumn() && isPrimaryKey(entry, table)))
               .toList();
       afterRows.removeAll(primaryKeys);
       beforeRows.addAll(primaryKeys);

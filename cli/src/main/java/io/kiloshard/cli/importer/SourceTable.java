@@ -89,7 +89,7 @@ record SourceTable(
                   readBaseTypes(row, 8),
                   readStrings(row, 9),
                   row.getBoolean(10),
- row.getBoolean(11)));
+                  row.getBoolean(11)));
         }
       }
     }

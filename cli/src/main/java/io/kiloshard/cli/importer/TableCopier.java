@@ -30,7 +30,10 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
         String name = table.name().toSql();
         long pageCount = BucketRows.countPages(connection, table.name());
         // These tables have their primary key already, which a duplicate would violate.
-        long rangeSize = plan.isReference(table) || table.hasVirtualColumn() ? Integer.MAX_VALUE : PAGES_PER_RANGE;
+        long rangeSize =
+            plan.isReference(table) || table.hasVirtualColumn()
+                ? Integer.MAX_VALUE
+                : PAGES_PER_RANGE;
         for (long start = 0; start < pageCount; start += rangeSize) {
           String step = "copy " + name + " from page " + start;
           String condition = "true" + BucketRows.formatPageRange(start, start + rangeSize);

@@ -67,10 +67,11 @@ final class CatalogBuilder {
             .withTimeTypeNames(after.timeTypeNames())
             .withTimeChecks(after.timeChecks());
     ClockRules.requireClientTime(after);
-    after
-        .relations()
-        .forEach(
-            relation -> PlacementRules.checkRelation(withTables, relation, mayLackKey(relation)));
+    for (Relation relation : after.relations()) {
+      PlacementRules.checkRelation(withTables, relation, mayLackKey(relation));
+      PlacementRules.checkVirtualColumns(
+          withTables, relation, before.findRelation(relation.oid()), after.isRestoringDump());
+    }
     Optional<SqlException> violation = ForeignKeyLocality.findViolation(withTables);
     if (violation.isPresent() && !isPlacingTables()) {
       throw violation.get();

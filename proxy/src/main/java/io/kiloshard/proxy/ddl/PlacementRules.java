@@ -66,8 +66,8 @@ final class PlacementRules {
 
   /**
    * Refuses a table whose UPDATE and DELETE statements PostgreSQL would reject, because it is
-   * published for moves. A dump adds the primary key last, so {@code isRestoringDump} lets the table
-   * lack it, and later statements leave that state to the restore.
+   * published for moves. A dump adds the primary key last, so {@code isRestoringDump} lets the
+   * table lack it, and later statements leave that state to the restore.
    */
   static void checkVirtualColumns(
       Catalog catalog, Relation relation, Optional<Relation> previous, boolean isRestoringDump) {
@@ -76,7 +76,9 @@ final class PlacementRules {
         && relation.needsFullIdentity(table)
         && !(lacksPrimaryKey(relation)
             && (isRestoringDump
-                || previous.filter(old -> hasVirtualColumn(old) && lacksPrimaryKey(old)).isPresent()))) {
+                || previous
+                    .filter(old -> hasVirtualColumn(old) && lacksPrimaryKey(old))
+                    .isPresent()))) {
       throw createError(
           table,
           "a virtual generated column without a primary key of plain columns",

@@ -107,7 +107,8 @@ class SchemaExportTest {
       assertThat(queryLong(connection, "DELETE FROM sharded_values WHERE id = 2 RETURNING doubled"))
           .isEqualTo(4);
       assertThat(queryLong(connection, "DELETE FROM home_values RETURNING doubled")).isEqualTo(6);
-      assertSqlState("0A000", connection, "ALTER TABLE home_values DROP CONSTRAINT home_values_pkey");
+      assertSqlState(
+          "0A000", connection, "ALTER TABLE home_values DROP CONSTRAINT home_values_pkey");
 
       // Other sessions' DDL continues while a restore has not added the key yet.
       executeSql(

@@ -763,7 +763,10 @@ class ImportSafetyTest {
     for (String table : tables) {
       executeSql(
           source,
-          "CREATE TABLE " + table + columns + (table.equals("parted") ? " PARTITION BY RANGE (id)" : ""));
+          "CREATE TABLE "
+              + table
+              + columns
+              + (table.equals("parted") ? " PARTITION BY RANGE (id)" : ""));
     }
     executeSql(
         source,
@@ -783,7 +786,10 @@ class ImportSafetyTest {
     }
     runImport("start");
     for (String table : tables) {
-      executeSql(source, "UPDATE " + table + " SET n = 0 WHERE id < 3", "DELETE FROM " + table + " WHERE id = 9");
+      executeSql(
+          source,
+          "UPDATE " + table + " SET n = 0 WHERE id < 3",
+          "DELETE FROM " + table + " WHERE id = 9");
     }
     runImport("cutover");
 
