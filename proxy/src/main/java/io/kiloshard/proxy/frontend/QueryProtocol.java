@@ -403,6 +403,7 @@ final class QueryProtocol {
 
   private CompletableFuture<Void> describeStatement(String name) {
     ClientStatement statement = session.getStatements().getStatement(name);
+    statement.recordDescribe(session);
     pipeline.writeReply(
         () -> {
           BackendMessages.writeParameterDescription(

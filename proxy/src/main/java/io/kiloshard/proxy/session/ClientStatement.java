@@ -8,6 +8,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -21,7 +22,9 @@ import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.RoutedStatement;
+import io.kiloshard.proxy.session.CatalogConfirmations.Confirmation;
 import io.kiloshard.proxy.session.KnownOids.DefinitionUse;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
@@ -30,6 +33,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +68,12 @@ public final class ClientStatement {
   /** The description that the client relies on, or null while a new plan may still change it. */
   private @Nullable Description fixedDescription;
 
+  /** Tells whether the inferred parameter types are current. Null after the first execution. */
+  private @Nullable Confirmation confirmation;
+
+  /** Whether the client has received the inferred parameter types, or encoded a value for one. */
+  private boolean hasExposedParameterTypes;
+
   /** The declared types that shards do not infer, by parameter index. */
   private Map<Integer, String> castTypeNames = Map.of();
 
@@ -92,6 +102,41 @@ public final class ClientStatement {
     return requireNonNull(plan).getDescription().parameterTypes();
   }
 
+  /** Must be called when the client asks for the statement's description. */
+  public void recordDescribe(Session session) {
+    hasExposedParameterTypes = true;
+    session.getConfirmations().setDescribedStatement(text.isQuery() ? this : null);
+  }
+
+  /** Must be called when the current plan has been executed. */
+  void recordExecution(Session session) {
+    confirmation = null;
+    if (!text.runsInProxy()) {
+      session.getConfirmations().confirmCatalog(requireNonNull(plannedCatalog));
+    }
+  }
+
+  /** Must be called for each Bind. */
+  void recordBind() {
+    if (confirmation != null && !confirmation.isConfirmed) {
+      // In PostgreSQL, the earlier statements of a pipeline would have run before this Parse.
+      confirmation = new Confirmation(confirmation.catalog);
+    }
+  }
+
+  private boolean isInferred(int parameterIndex) {
+    return parameterIndex >= declaredTypes.length
+        || declaredTypes[parameterIndex] == TypeOids.UNSPECIFIED;
+  }
+
+  /** Tests whether the plan can have been outdated already when the statement was parsed. */
+  @SuppressWarnings("ReferenceEquality") // A plan is valid for one instance of the catalog.
+  private boolean mayHaveParsedStaleCatalog(Session session) {
+    return confirmation != null
+        && !confirmation.isConfirmed
+        && confirmation.catalog != session.getGateway().getPlanningCatalog();
+  }
+
   public boolean returnsRows() {
     return requireNonNull(plan).getDescription().fields() != null;
   }
@@ -106,6 +151,7 @@ public final class ClientStatement {
 
   /** Returns the SQL name of each parameter's type. */
   CompletableFuture<List<String>> loadParameterTypeNames(Session session) {
+    hasExposedParameterTypes = true;
     if (parameterTypeNames != null) {
       return completedFuture(parameterTypeNames);
     }
@@ -169,12 +215,54 @@ public final class ClientStatement {
   }
 
   private CompletableFuture<Result> runPlan(Session session, Parameters parameters) {
-    return session.runStatement(
-        () ->
-            plan != null && isPlanCurrent(session)
-                ? executePlan(plan, session, parameters)
-                : refreshPlan(session)
-                    .thenCompose(newPlan -> executePlan(newPlan, session, parameters)));
+    for (int index = 0; confirmation != null && index < parameters.values().length; index++) {
+      hasExposedParameterTypes |=
+          isInferred(index) && parameters.getFormat(index) == Parameters.BINARY_FORMAT;
+    }
+    return session
+        .runStatement(
+            () ->
+                text.isCopy()
+                    ? checkDescribedColumns(session)
+                        .thenCompose(_ -> runAttempt(session, parameters))
+                    : runAttempt(session, parameters))
+        .thenApply(
+            result -> {
+              recordExecution(session);
+              return result;
+            });
+  }
+
+  private CompletableFuture<Result> runAttempt(Session session, Parameters parameters) {
+    return plan != null && isPlanCurrent(session)
+        ? executePlan(plan, session, parameters)
+        : refreshPlan(session).thenCompose(newPlan -> executePlan(newPlan, session, parameters));
+  }
+
+  /**
+   * Drivers encode the rows of a binary COPY for the description of a query that they do not run.
+   * Fails if that description may have been outdated, and has other columns now.
+   */
+  private CompletableFuture<?> checkDescribedColumns(Session session) {
+    ClientStatement described = session.getConfirmations().getDescribedStatement();
+    if (described == null
+        || !described.mayHaveParsedStaleCatalog(session)
+        || !text.sql().toLowerCase(Locale.ROOT).contains("binary")) {
+      return CompletableFuture.allOf();
+    }
+    return Futures.callSafely(() -> described.refreshPlan(session))
+        .handle(
+            (_, failure) -> {
+              SqlException error = failure == null ? null : SqlException.from(failure);
+              // The query can name a table that has been dropped.
+              if (error == null || error.getSqlState().startsWith("42")) {
+                return true;
+              }
+              if (!(error instanceof StaleCatalogException)) {
+                session.getConfirmations().setDescribedStatement(null);
+              }
+              throw error;
+            });
   }
 
   /** See {@link Operator#routeStatement}. */
@@ -248,8 +336,9 @@ public final class ClientStatement {
 
   CompletableFuture<PreparedQuery> refreshPlan(Session session) {
     Catalog catalog = session.getGateway().getPlanningCatalog();
-    // Bound values are encoded for the first plan's parameter types.
-    int[] parameterTypes = plan == null ? declaredTypes : plan.getDescription().parameterTypes();
+    // As in PostgreSQL, the parameters keep the types that were current at Parse.
+    boolean infersTypes = plan == null || mayHaveParsedStaleCatalog(session);
+    int[] parameterTypes = infersTypes ? declaredTypes : getParameterTypes();
     checkParameterOids(session);
     // Planning resolves the declared OIDs, and would report an outdated one as an unknown type.
     boolean declaresOids = Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined);
@@ -261,6 +350,10 @@ public final class ClientStatement {
             newPlan -> {
               Description description = newPlan.getDescription();
               checkResultType(description);
+              if (infersTypes) {
+                checkParameterTypes(description.parameterTypes());
+                confirmation = session.getConfirmations().requestConfirmation(catalog);
+              }
               looksUpOids =
                   declaresOids || text.mayLookUpTypes() || KnownOids.returnsOids(description);
               hasUserDefinedType = description.hasUserDefinedType();
@@ -406,11 +499,30 @@ public final class ClientStatement {
     if (fixedDescription != null
         && !isLateBound()
         && !listColumnTypes(fixedDescription).equals(listColumnTypes(description))) {
-      // Drivers recognize this error by its routine field, and then prepare the statement again.
-      throw new SqlException(
-              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-          .withField('R', "RevalidateCachedQuery");
+      throw createCachedPlanError();
     }
+  }
+
+  /** Shards infer a user-defined type by themselves, whose OID changes with the home shard. */
+  private void checkParameterTypes(int[] newTypes) {
+    int[] oldTypes = hasExposedParameterTypes ? getParameterTypes() : newTypes;
+    for (int index = 0; index < newTypes.length; index++) {
+      if (oldTypes[index] != newTypes[index]
+          && !(TypeOids.isUserDefined(oldTypes[index])
+              && TypeOids.isUserDefined(newTypes[index]))) {
+        throw createCachedPlanError()
+            .withField(
+                'D', "A schema change has altered the type of parameter $" + (index + 1) + '.')
+            .withHint("Prepare the statement again.");
+      }
+    }
+  }
+
+  /** Drivers recognize this error by its routine field, and then prepare the statement again. */
+  private static SqlException createCachedPlanError() {
+    return new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+        .withField('R', "RevalidateCachedQuery");
   }
 
   private record ColumnType(String name, int typeOid, int typeModifier) {}

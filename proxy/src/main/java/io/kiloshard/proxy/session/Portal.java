@@ -198,6 +198,7 @@ public final class Portal {
   /** Supplies the result that {@link #execute} returns instead of running the statement. */
   void setGroupResult(Result result) {
     groupResult = result;
+    statement.recordExecution(session);
   }
 
   public boolean hasGroupResult() {

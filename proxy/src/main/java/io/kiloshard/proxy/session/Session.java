@@ -47,6 +47,7 @@ public final class Session implements QueryContext {
   private final SearchPath searchPath = new SearchPath();
   private final UserTypes userTypes = new UserTypes();
   private final KnownOids knownOids;
+  private final CatalogConfirmations confirmations = new CatalogConfirmations();
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
   private final ResultMemory.Account memoryAccount;
@@ -125,6 +126,7 @@ public final class Session implements QueryContext {
   public Portal bindPortal(String name, ClientStatement statement, Parameters parameters) {
     transaction.checkStatementAllowed(statement.getText());
     statement.checkParameters(parameters);
+    statement.recordBind();
     var portal = new Portal(this, statement, parameters, false);
     portal.register(name);
     return portal;
@@ -412,6 +414,10 @@ public final class Session implements QueryContext {
 
   UserTypes getUserTypes() {
     return userTypes;
+  }
+
+  CatalogConfirmations getConfirmations() {
+    return confirmations;
   }
 
   KnownOids getKnownOids() {
