@@ -15,7 +15,7 @@ A binary COPY checks the query that was described just before it in the same way
 **Rejected.** A description by a shard at each Parse. Drivers that parse every statement in a round trip of its own would pay one more, and would wait for a silent shard that their statement does not need.
 
 **Cost.** A statement that was prepared just before such a change, with no execution in its session in between, gets the new types or that error. PostgreSQL would keep the old types.
-Only a Parse that returns during the change's lock, and is followed by a statement on another table before its Bind, still keeps them. That equals a Parse just before the lock.
+Only a Parse that returns during the change's lock, and is followed by a statement on another table before its Bind, still keeps them. That equals a Parse just before the lock (`parseWaitsForTheLockOfTheChange`, expected to fail).
 
 **Damage.** Nothing records it. It affects the values written during or just after a change of their column's type, and later ones of a connection that prepared its statement then.
 

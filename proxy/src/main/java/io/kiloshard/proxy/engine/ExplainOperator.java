@@ -29,9 +29,11 @@ record ExplainOperator(QueryEngine engine, Operator input, boolean analyzes) imp
             plan -> analyzes ? measureExecution(context, arguments, plan) : completedFuture(plan))
         .thenApply(
             lines ->
-                Result.ofRows(
+                new Result(
                     RowBatch.encodeRows(
-                        lines.stream().map(line -> new byte[][] {line.getBytes(UTF_8)}).toList())));
+                        lines.stream().map(line -> new byte[][] {line.getBytes(UTF_8)}).toList()),
+                    "EXPLAIN",
+                    null));
   }
 
   private CompletableFuture<List<String>> measureExecution(

@@ -119,7 +119,10 @@ public final class Portal {
       state = State.LOADING;
       return new RowReader(rowLimit, null).awaitBatch(executeOutsideBlockIfRequired());
     }
-    return state == State.NEW ? readRows(rowLimit, null) : fetchRows(rowLimit, null, parameters);
+    // PostgreSQL applies no row limit to COPY.
+    return state == State.NEW
+        ? readRows(text.isCopy() ? QueryContext.ALL_ROWS : rowLimit, null)
+        : fetchRows(rowLimit, null, parameters);
   }
 
   /**

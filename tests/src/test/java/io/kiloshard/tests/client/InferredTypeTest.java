@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The types that a Parse takes from the plan cache while a column's type changes. */
 class InferredTypeTest {
@@ -122,6 +123,16 @@ class InferredTypeTest {
     assertThat(runScript(PARSE + describe + "Sync\n" + ALTER + '\n' + EXECUTE)).isEmpty();
 
     assertThat(queryCodes()).containsExactly("7");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-parse-uses-outdated-types.md",
+      withExceptions = AssertionError.class)
+  void parseWaitsForTheLockOfTheChange() throws SQLException {
+    runBesideAlter(PARSE + "Sync\nINSERT INTO inferred_other VALUES (1)\n" + EXECUTE);
+
+    assertThat(queryCodes()).containsExactly("007");
   }
 
   private List<String> queryCodes() throws SQLException {

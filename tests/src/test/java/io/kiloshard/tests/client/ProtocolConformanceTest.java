@@ -18,8 +18,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends the same messages to a proxy and to plain PostgreSQL, and expects the same replies. */
 class ProtocolConformanceTest {
@@ -83,6 +85,53 @@ class ProtocolConformanceTest {
     assertThat(exchangeMessages(urls.get(1), messages.slice(), 3))
         .as("in fragments: %s", script)
         .containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void explainHasItsOwnCommandTag() {
+    assertThat(
+            exchangeMessages(
+                TestCluster.getShared().getUrls().getFirst(),
+                MessageScript.encodeScript("EXPLAIN SELECT * FROM wire\nTerminate"),
+                Integer.MAX_VALUE))
+        .contains("C EXPLAIN<0>");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-small-protocol-differences.md",
+      withExceptions = AssertionError.class)
+  void unnamedPortalHasTheSnapshotOfItsBind() {
+    repliesAsPostgresDoes(
+        """
+        Parse - SELECT note FROM wire WHERE id = 1
+        Bind - -
+        Parse w UPDATE wire SET note = 'new'
+        Bind w w
+        Execute w
+        Execute -
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-small-protocol-differences.md",
+      withExceptions = AssertionError.class)
+  void fetchIsParsedBeforeItsCursorExists() {
+    repliesAsPostgresDoes("Parse f FETCH 2 later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-small-protocol-differences.md",
+      withExceptions = AssertionError.class)
+  void preparedLiteralKeepsTheSettingsOfItsPrepare() {
+    repliesAsPostgresDoes(
+        """
+        PREPARE dated AS UPDATE wire SET note = '01/02/2024'::date::text WHERE id = 1
+        SET datestyle = 'ISO, DMY'
+        EXECUTE dated
+        """);
   }
 
   private static List<String> exchangeMessages(String url, ByteBuf messages, int fragmentBytes) {
