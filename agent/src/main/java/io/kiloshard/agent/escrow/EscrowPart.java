@@ -466,6 +466,8 @@ public final class EscrowPart {
           || !row.verifiedRoles.contains(role)
           || (row.holders.isEmpty() && !hasFreshValues())) {
         step = own.isApplied() ? Step.RUN_ORDINARY : Step.LOAD;
+      } else if (row.table.mayOverflowInGuard(statement.request.call(), own.addOwnDeltas(values))) {
+        step = Step.RUN_ORDINARY;
       } else {
         switch (own.tryReserve(values, increment, ++sequenceNumber)) {
           case GRANTED -> {

@@ -19,13 +19,15 @@ import io.kiloshard.pgwire.value.ValueDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the increments of one table and SQL. */
 final class EscrowTable {
-  private static final String DIVISION_BY_ZERO = "22012";
+  /** Identifies the error of an update that matches no row. An index expression can fail too. */
+  private static final String NO_MATCH_MARKER = "kiloshard_escrow_row_count=";
 
   final List<EscrowColumn> columns;
 
@@ -33,6 +35,7 @@ final class EscrowTable {
   final boolean mayCascadeToItself;
 
   private final List<String> columnNames;
+  private final List<EscrowColumn> typeRanges;
   private final ShardStatement update;
 
   EscrowTable(Table table) {
@@ -42,6 +45,10 @@ final class EscrowTable {
             && (table.foreignKeys() == null
                 || table.foreignKeys().stream().anyMatch(ForeignKey::hasAction));
     columnNames = columns.stream().map(EscrowColumn::name).toList();
+    typeRanges =
+        columnNames.stream()
+            .map(name -> EscrowColumn.ofType(name, table.findColumn(name).orElseThrow().typeOid()))
+            .toList();
     var assignments = new StringJoiner(", ");
     var conditions = new StringJoiner(" AND ");
     int number = 0;
@@ -57,16 +64,17 @@ final class EscrowTable {
       conditions.add("%s BETWEEN $%d::int8 AND $%d::int8".formatted(name, number + 2, number + 3));
       number += 3;
     }
-    // The division fails if no row matches, which keeps a pipelined COMMIT from running.
+    // The cast fails if no row matches, which keeps a pipelined COMMIT from running.
     update =
         Command.createStatement(
-            "WITH updated AS (UPDATE %s SET %s WHERE %s RETURNING %s) SELECT %s, 1 / count(*) FROM updated"
+            "WITH updated AS (UPDATE %s SET %s WHERE %s RETURNING %s) SELECT %s, CASE WHEN count(*) = 0 THEN ('%s' || count(*))::int4 END FROM updated"
                 .formatted(
                     table.name().toSql(),
                     assignments,
                     conditions,
                     String.join(", ", names),
-                    names.stream().map(name -> "max(" + name + ")").collect(joining(", "))));
+                    names.stream().map(name -> "max(" + name + ")").collect(joining(", ")),
+                    NO_MATCH_MARKER));
   }
 
   /** Returns null if an amount is NULL, too large or not an integer. */
@@ -97,6 +105,20 @@ final class EscrowTable {
     return increment;
   }
 
+  /** Tests whether the term of a guard can exceed its type, which only PostgreSQL knows exactly. */
+  boolean mayOverflowInGuard(ShardCall call, long[] values) {
+    for (RowTarget.Guard guard :
+        Objects.requireNonNull(call.statement().effects().rowTarget()).guards()) {
+      int column = columnNames.indexOf(guard.term().column());
+      long value =
+          Increment.addSaturated(values[column], decodeOffset(call, guard.term()).orElseThrow());
+      if (value < typeRanges.get(column).minValue() || value > typeRanges.get(column).maxValue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Creates the command that applies {@code sequence} and returns the new values. PostgreSQL checks
    * every guard again, so no error in a {@link Ledger} can commit a violation.
@@ -124,7 +146,8 @@ final class EscrowTable {
 
   /** Returns the client's error for a failure to apply reserved increments. */
   static SqlException translateError(SqlException error) {
-    return error.hasSqlState(DIVISION_BY_ZERO) || error.getSqlState().startsWith("23")
+    return String.valueOf(error.getMessage()).contains(NO_MATCH_MARKER)
+            || error.getSqlState().startsWith("23")
         ? createConflictError()
         : error;
   }
@@ -137,6 +160,7 @@ final class EscrowTable {
 
   boolean hasSameDefinition(EscrowTable other) {
     return columns.equals(other.columns)
+        && typeRanges.equals(other.typeRanges)
         && update.equals(other.update)
         && mayCascadeToItself == other.mayCascadeToItself;
   }

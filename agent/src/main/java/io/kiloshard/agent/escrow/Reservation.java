@@ -3,6 +3,7 @@ package io.kiloshard.agent.escrow;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -35,6 +36,14 @@ final class Reservation {
       row.holders.add(transactionId);
     }
     return verdict;
+  }
+
+  /** Returns the values that the transaction sees. */
+  long[] addOwnDeltas(long[] committed) {
+    var values = new long[committed.length];
+    Arrays.setAll(
+        values, column -> Increment.addSaturated(committed[column], share.getNetDelta(column)));
+    return values;
   }
 
   boolean isEmpty() {

@@ -90,6 +90,24 @@ class EscrowTest {
     executor.close();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"n + 2147483640 > 0", "n + 2147483640 < 0"})
+  void guardThatOverflowsItsTypeFails(String guard) throws SQLException {
+    assertSqlState("22003", first, "UPDATE escrow_stock SET n = n - 1 WHERE id = 1 AND " + guard);
+  }
+
+  @Test
+  void errorOfAnIndexExpressionIsNoSerializationFailure() throws SQLException {
+    executeSql(autocommit, "CREATE INDEX escrow_share ON escrow_stock ((100 / n))");
+    try {
+      assertSqlState("22012", first, "UPDATE escrow_stock SET n = n - 10 WHERE id = 1; COMMIT");
+    } finally {
+      first.rollback();
+      executeSql(autocommit, "DROP INDEX escrow_share");
+    }
+    assertThat(queryLong(autocommit, READ)).isEqualTo(10);
+  }
+
   @Test
   void cancelledUpdateOfAnAbsentRowReportsTheCancellation() throws SQLException {
     String update = "UPDATE escrow_stock SET n = n - 1 WHERE id = ?";
