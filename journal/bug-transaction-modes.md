@@ -9,6 +9,9 @@ get the mode for reads and LOCK, which cannot write, and a part that may have it
 
 **Tests.** `TransactionStateTest.setConstraintsTakesNoSnapshot` and `transactionCommitsItsWritesAfterBecomingReadOnly`.
 
+**SERIALIZABLE.** SET CONSTRAINTS went to every shard, so it got `0A000` at that level, as a model tester noted. It now goes to the transaction's shard. Before there is one, a separate transaction checks
+the names, and the command precedes the first request. After an open savepoint that case is still refused. The test is `TransactionStateTest.serializableTransactionDefersAConstraint`.
+
 **Deferred triggers.** A model tester saw that a deferred trigger could write at COMMIT after SET TRANSACTION READ ONLY, where PostgreSQL gives `25006`. The part stayed writable for the commit's own bookkeeping.
 The proxy now first runs the deferred events of such a transaction in read-only mode, under a savepoint whose release makes the part writable again. A READ ONLY that was set inside an open savepoint ends with it, before the triggers.
 That costs three requests for each shard that has written a table with a deferrable constraint, and only in a transaction that became read-only after that write.

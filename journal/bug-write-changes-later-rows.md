@@ -60,5 +60,16 @@ A condition on `ctid` does not follow a row that is updated during the write. Re
 
 `LIMIT … FOR UPDATE` [continues with a later snapshot](bug-limited-lock-skips-row.md) if it cannot tell a candidate's new key from a new row, or once its 32 spare candidates are gone. The same argument holds for it.
 
+**Failed attempt for the first case.** A waiter that its probe finds blocked left the queue for PostgreSQL, within the limit of 16. Five of the eight cases of `HotRowTest` then failed. One row took 17 backends,
+which are the ones that validated writes need, and a deadlock through the queue aborted another transaction than the test requires. Waiters in PostgreSQL also race for each new row version, which ends the promised order. It was undone.
+
+## Comparison with PostgreSQL
+
+A script ran 33 statements beside 7 changes by the holder, and 3 kinds of wait: in PostgreSQL, behind another waiter with the 16 backends taken, and for an escrow reservation.
+It compared each result and the stored rows with two executions on one PostgreSQL, whose statement starts before the commit or after it. 678 of the 693 results equalled one of them. The others had two causes:
+
+- `LIMIT … FOR UPDATE` [returned a replaced row](bug-limited-lock-returns-replaced-row.md), which is fixed.
+- A sorted `FOR UPDATE` merges the shards' rows by their newest values, where PostgreSQL keeps the old order. The old values are not in the reply. `sortedLockKeepsTheOrderOfItsSnapshot` is expected to fail.
+
 **Tests.** `WaitingWriteTest`, `InterleavingTest.waitingDeleteSeesNoLaterSnapshot` and `queuedDeleteKeepsALaterRow`. `LocateRowsTest.updatesAllMatchingRowsOfTransactionThatCommitsBeforeItsWrite` asserted the bug, with a row lock.
 It now delays the write's snapshot with a table lock.

@@ -817,6 +817,30 @@ class WaitingWriteTest {
     assertThat(rows.get()).isIn(List.of(), List.of(List.of("0")));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-write-changes-later-rows.md",
+      withExceptions = AssertionError.class)
+  void sortedLockKeepsTheOrderOfItsSnapshot() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int PRIMARY KEY, priority int) WITH (shard_key = 'id')",
+        "INSERT INTO jobs VALUES (%d, 1), (%d, 2)".formatted(bank.getKey(0), bank.getKey(1)),
+        "BEGIN",
+        "UPDATE jobs SET priority = 3 WHERE priority = 1");
+    var rows = new AtomicReference<List<List<String>>>();
+    Future<?> query =
+        startWaiter(
+            connection ->
+                rows.set(
+                    queryRows(
+                        connection, "SELECT priority FROM jobs ORDER BY priority FOR UPDATE")));
+    executeSql(holder, "COMMIT");
+    query.get();
+
+    assertThat(rows.get()).containsExactly(List.of("3"), List.of("2"));
+  }
+
   /** The second row is locked beside the first, so the replaced third row completes the result. */
   @Test
   void limitedLockReturnsNoReplacementThatSortsLater() throws Exception {
