@@ -67,10 +67,11 @@ final class CatalogBuilder {
             .withTimeTypeNames(after.timeTypeNames())
             .withTimeChecks(after.timeChecks());
     ClockRules.requireClientTime(after);
-    after
-        .relations()
-        .forEach(
-            relation -> PlacementRules.checkRelation(withTables, relation, mayLackKey(relation)));
+    for (Relation relation : after.relations()) {
+      PlacementRules.checkRelation(withTables, relation, mayLackKey(relation));
+      PlacementRules.checkVirtualColumns(
+          withTables, relation, before.findRelation(relation.oid()), after.isRestoringDump());
+    }
     Optional<SqlException> violation = ForeignKeyLocality.findViolation(withTables);
     if (violation.isPresent() && !isPlacingTables()) {
       throw violation.get();
@@ -431,10 +432,7 @@ final class CatalogBuilder {
   }
 
   private void addRowChecks(Table table, Relation relation, Previous previous) {
-    if (table.isDistributed()
-        && relation.attributes().stream()
-            .filter(attribute -> attribute.usesSequence() || attribute.sequence() != null)
-            .anyMatch(attribute -> previous.findAttribute(attribute.number()) == null)) {
+    if (table.isDistributed() && relation.hasNewSequenceColumn(previous.relation())) {
       requireEmpty(table, "adding a column with an identity or a sequence");
     }
     if (table.kind() == Table.Kind.REFERENCE && relation.oid() == after.targetOid()) {
