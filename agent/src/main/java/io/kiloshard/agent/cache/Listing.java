@@ -13,9 +13,9 @@ import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.RowComparator;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +30,9 @@ final class Listing {
   private static final int CHANGE_OVERHEAD_BYTES = 64;
   private static final int MIN_CHANGE_CAPACITY = 128;
   private static final int CHANGE_CAPACITY_PER_SHARD = 8;
+
+  /** During a shared refresh, more changes are kept until the listing's own size reaches this. */
+  private static final int MAX_REFRESH_CHANGE_BYTES = 4 << 20;
 
   /**
    * Everything other than the stored rows and the schema that decides the result of a prefix query.
@@ -101,6 +104,9 @@ final class Listing {
   /** The readers that will store a snapshot. */
   int refreshCount;
 
+  /** Whether those are shared, so that one runs at a time and all pages wait for it. */
+  boolean hasSharedRefreshes;
+
   /** Completes when the newest of those readers has stored its snapshot or has failed. */
   CompletableFuture<?> lastRefresh = CompletableFuture.completedFuture(true);
 
@@ -114,7 +120,11 @@ final class Listing {
   boolean isEvicted;
 
   private final byte @Nullable [] partitionValue;
-  private final Queue<Change> changes = new ArrayDeque<>(1);
+  private final Deque<Change> changes = new ArrayDeque<>(1);
+
+  /** The older changes, which only the snapshot of a refresh in progress can still need. */
+  private final Deque<Change> appliedChanges = new ArrayDeque<>(0);
+
   private @Nullable Snapshot snapshot;
 
   /** The size without the snapshot. */
@@ -162,6 +172,18 @@ final class Listing {
 
   void setSnapshot(Snapshot newSnapshot) {
     snapshot = newSnapshot;
+    // A refresh stores the versions from its start, and needs the changes again.
+    while (!appliedChanges.isEmpty()) {
+      changes.addFirst(appliedChanges.removeLast());
+    }
+  }
+
+  /**
+   * Whether pages wait for a refresh. If the listing lost changes meanwhile, all shards would be
+   * stale at its end, and the next refresh would take even longer.
+   */
+  boolean isAwaitingRefresh() {
+    return hasSharedRefreshes && refreshCount > 0;
   }
 
   /** Returns the buckets whose rows were not read at {@code versions} or later. */
@@ -223,14 +245,17 @@ final class Listing {
       }
     }
     snapshot = new Snapshot(rows, versions, commitStartNanos);
-    // A refresh in progress stores the versions from its start, and needs the changes again.
+    appliedChanges.addAll(changes);
+    changes.clear();
     removeChanges(refreshCount == 0 ? 0 : getMaxChangeCount());
     return true;
   }
 
   private void removeChanges(int remainingCount) {
-    while (changes.size() > remainingCount) {
-      ownBytes -= CHANGE_OVERHEAD_BYTES + changes.remove().row().length;
+    while (appliedChanges.size() + changes.size() > remainingCount
+        && !(isAwaitingRefresh() && ownBytes <= MAX_REFRESH_CHANGE_BYTES)) {
+      Change oldest = (appliedChanges.isEmpty() ? changes : appliedChanges).removeFirst();
+      ownBytes -= CHANGE_OVERHEAD_BYTES + oldest.row().length;
     }
   }
 

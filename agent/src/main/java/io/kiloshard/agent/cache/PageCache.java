@@ -216,7 +216,8 @@ public final class PageCache {
     List<Listing> listings = listingsByPartition.getOrDefault(partitionHash, List.of());
     for (int index = listings.size() - 1; index >= 0; index--) {
       Listing listing = listings.get(index);
-      if (++listing.unreadWriteCount > listing.getMaxChangeCount()) {
+      if (!listing.isAwaitingRefresh()
+          && ++listing.unreadWriteCount > listing.getMaxChangeCount()) {
         evictListing(listings.remove(index));
       }
     }

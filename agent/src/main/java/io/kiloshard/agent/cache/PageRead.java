@@ -366,6 +366,7 @@ final class PageRead {
                     versions));
     CompletableFuture<SortedRows> current = source.runRefresh(read);
     listing.refreshCount++;
+    listing.hasSharedRefreshes = policy.isShared();
     CompletableFuture<SortedRows> stored =
         current
             .whenComplete((_, _) -> listing.refreshCount--)

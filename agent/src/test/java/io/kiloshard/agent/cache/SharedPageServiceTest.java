@@ -192,6 +192,41 @@ class SharedPageServiceTest {
                 simulation.shardPublishers.getFirst().findReachableBuckets()));
   }
 
+  @Property
+  void slowRefreshOfABusyListingNeedsNoSecondOne(@ForAll boolean getsPagesMeanwhile) {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 4, 1 << 22, 300);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.advanceTime(600);
+    simulation.runAllEvents();
+    simulation.commitUnknownWrite(0);
+    simulation.runAllEvents();
+    var heldQueries = new ArrayList<Runnable>();
+    simulation.queryFence = (_, query) -> heldQueries.add(query);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    for (int writeCount = 1; writeCount <= 1_000; writeCount++) {
+      long key = (1_000L + writeCount) * PageSimulation.PARTITION_COUNT;
+      // These writes return no row in the simulation, so they go to the shard that is stale anyway.
+      boolean invalidates = writeCount % 20 >= 18 || writeCount % 7 == 6;
+      simulation.bucketByKey.put(key, invalidates ? 0 : writeCount % 4);
+      simulation.startWrite(key, false, false);
+      simulation.runAllEvents();
+      if (getsPagesMeanwhile && writeCount % 50 == 0) {
+        simulation.countQueriesOfRead(0, NO_CURSOR);
+      }
+    }
+
+    simulation.queryFence = (_, query) -> query.run();
+    heldQueries.forEach(Runnable::run);
+    simulation.queriedShardIds.clear();
+    simulation.runAllEvents();
+    simulation.startRead(0, NO_CURSOR, 20);
+    simulation.runAllEvents();
+
+    assertThat(simulation.queriedShardIds).containsOnly(0);
+    assertThat(simulation.pendingReadCount + simulation.refusedReadCount).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
   @Example
   void unfinishedCommitOfAClosedShardCostsOneQuery() {
     SharedPageSimulation simulation = createWarmSimulation();
