@@ -72,8 +72,7 @@ A second cluster, on slower VMs, ran a build with counters and switches. With 14
 | Without the check again | 205 | 0 |
 
 1. **The caching agent declines pages.** Without the check, about 550 a second were declined after over 1.5 s, first pages too. The code does that when a read of a whole listing outlasts the page's timeout.
-   Only about 20 a second were declined at once, as cursors beyond the cached rows. Read from the code, and not measured: a listing keeps 2,048 changes during a refresh, which the busiest merchant
-   makes in 0.4 s, so a slower refresh is outdated when it ends. Each cutover also discards a refresh in progress.
+   Only about 20 a second were declined at once, as cursors beyond the cached rows.
 2. **A declined page of a busy merchant always meets a commit**, and so takes a cut. That halves the rate.
 3. **During a growth, cutovers force cuts even without that check.** The second cluster grew at 164,000 ops/s, about 75% of its ceiling, with the check off. It took 500 cuts a second, fell to 8,000 ops/s,
    gave 4,736 errors (`53300` and `53000`), and rolled back two DDL statements. Its backlog reached 56 s and did not clear.
@@ -86,7 +85,10 @@ The first guess was deep cursors, and the second that the order check alone stal
 | Hold only the acknowledgements of one listing's writes | Not built. A client could read such a write, write another shard, and a page could show only the second |
 | Read the shards twice, and compare the rows | Not built. A row that comes and goes between the reads escapes it |
 | Count only commits inside the page's range, from the caching agent's changes | Not built. It is exact, but needs a new message and a history of rows, and fails while leases lapse, as in these overloads |
-| Make the read of a whole listing short, or let its pages keep waiting | Not tried. It is the first cause, and the next step |
+| Let a slow refresh catch up | [Built and kept](bug-slow-refresh-never-catches-up.md). A third cluster reached 521,000 ops/s and grew without an error, but its VMs were faster |
+
+That cluster still took about 160 cuts a second, half for pages that had waited at the cache and met a commit three times, and half for deep cursors. Its median write took 57 ms and its median read 8.
+**Those cuts, and the slowest VM for which each one waits, are what stands in the way now.**
 
 The runs found one other bug, which is [fixed](bug-redirect-after-long-wait.md).
 In the cold phase, at least two shards were unavailable for some seconds, which caused the `53000` and `08007`. One of them missed its heartbeats for 3 s, on a VM that lost 48% of its CPU time.
