@@ -22,6 +22,7 @@ import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.plan.ModifyReferenceNode;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
+import io.kiloshard.sql.plan.ResultColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -184,27 +186,58 @@ final class ModifyReferenceOperator implements Operator {
 
   private CompletableFuture<Void> replicateResults(
       ShardGateway gateway, int homeShardId, List<Result> results) {
-    List<ShardCall> calls =
+    List<List<byte[][]>> changes =
         results.stream()
-            .flatMap(
-                result ->
-                    result.rows().decodeRows().stream()
-                        .skip(countQueryRows(result))
-                        .gather(
-                            Gatherers.windowFixed(VALUES_PER_STATEMENT / plan.getColumnCount())))
-            .map(this::createApplyCall)
+            .map(
+                result -> result.rows().decodeRows().stream().skip(countQueryRows(result)).toList())
             .toList();
+    int maxRowCount = VALUES_PER_STATEMENT / plan.getColumnCount();
     ShardGateway copies = createCopyGateway(gateway);
-    return Futures.runSequentially(
-        RepeatedCalls.combineRuns(calls),
-        call ->
+    BiFunction<ShardCall, Integer, CompletableFuture<Void>> applier =
+        (call, rowCount) ->
             ReferenceCopies.executeOnCopies(
                     copies,
                     gateway.getCatalog().shardIds().stream()
                         .filter(shardId -> shardId != homeShardId)
                         .toList(),
                     call)
-                .thenAccept(replies -> checkRowCounts(call, replies)));
+                .thenAccept(replies -> checkRowCounts(rowCount, replies));
+    List<ResultColumn> keyColumns =
+        changes.stream().anyMatch(rows -> rows.size() > maxRowCount)
+            ? plan.listUndividedKeyColumns()
+            : List.of();
+    if (!keyColumns.isEmpty()) {
+      return Futures.runSequentially(
+          changes, rows -> applier.apply(createArrayDeleteCall(keyColumns, rows), rows.size()));
+    }
+    List<ShardCall> calls =
+        changes.stream()
+            .flatMap(rows -> rows.stream().gather(Gatherers.windowFixed(maxRowCount)))
+            .map(this::createApplyCall)
+            .toList();
+    return Futures.runSequentially(
+        RepeatedCalls.combineRuns(calls),
+        call ->
+            applier.apply(call, call.statement().parameterTypes().length / plan.getColumnCount()));
+  }
+
+  private ShardCall createArrayDeleteCall(List<ResultColumn> keyColumns, List<byte[][]> rows) {
+    var arrays = new ColumnArrays(keyColumns);
+    arrays.appendRows(
+        RowBatch.encodeRows(
+            rows.stream()
+                .map(
+                    row ->
+                        Arrays.copyOfRange(
+                            row, visibleColumnCount, visibleColumnCount + keyColumns.size()))
+                .toList()));
+    short[] formats = new short[keyColumns.size()];
+    Arrays.fill(formats, Parameters.BINARY_FORMAT);
+    return new ShardCall(
+        createCopyStatement(
+            plan.formatArrayDeleteSql(keyColumns),
+            keyColumns.stream().mapToInt(ResultColumn::getArrayType).toArray()),
+        new Parameters(formats, arrays.drainArrays(), ALL_BINARY));
   }
 
   private static ShardGateway createCopyGateway(ShardGateway gateway) {
@@ -232,9 +265,12 @@ final class ModifyReferenceOperator implements Operator {
   }
 
   private ShardStatement createApplyStatement(int rowCount) {
-    var statement =
-        ShardStatement.ofTableWrite(
-            table, plan.formatApplySql(rowCount), new int[rowCount * plan.getColumnCount()]);
+    return createCopyStatement(
+        plan.formatApplySql(rowCount), new int[rowCount * plan.getColumnCount()]);
+  }
+
+  private ShardStatement createCopyStatement(String sql, int[] parameterTypes) {
+    var statement = ShardStatement.ofTableWrite(table, sql, parameterTypes);
     Effects home = homeStatement.effects();
     Effects effects = statement.effects();
     if (!home.hasFlag(Effects.Flag.LOCKS_ESCROW_TABLES)
@@ -252,8 +288,7 @@ final class ModifyReferenceOperator implements Operator {
             .withFlags(Effects.Flag.LOCKS_ESCROW_TABLES));
   }
 
-  private void checkRowCounts(ShardCall call, List<Result> replies) {
-    int rowCount = call.statement().parameterTypes().length / plan.getColumnCount();
+  private void checkRowCounts(int rowCount, List<Result> replies) {
     if (replies.stream()
         .flatMap(reply -> RepeatedCalls.splitResult(reply).stream())
         .anyMatch(result -> result.getAffectedRowCount() != rowCount)) {

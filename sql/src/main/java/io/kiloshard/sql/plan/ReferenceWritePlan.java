@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.sql.analysis.Analysis;
@@ -18,6 +20,7 @@ import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -211,6 +214,53 @@ public final class ReferenceWritePlan {
                 table.name().toSql(),
                 formatIdentity("existing"),
                 formatIdentity("changed"));
+  }
+
+  /**
+   * Returns the primary key of a DELETE whose rows can refer to each other, so that a copy must
+   * delete them in one statement. Returns an empty list otherwise, or if no array can carry a
+   * column.
+   */
+  public List<ResultColumn> listUndividedKeyColumns() {
+    if (isInsert
+        || !assignedNames.isEmpty()
+        || Objects.requireNonNullElse(table.foreignKeys(), List.<ForeignKey>of()).stream()
+            .noneMatch(key -> key.target().equals(table.name()))) {
+      return List.of();
+    }
+    List<ResultColumn> columns =
+        keyNames.stream()
+            .map(name -> table.findColumn(name).orElseThrow())
+            .map(
+                column ->
+                    new ResultColumn(
+                        column.name(), column.typeOid(), column.typeName(), null, false))
+            .toList();
+    // The binary form of these two types is their text.
+    return columns.stream()
+            .allMatch(
+                column ->
+                    column.isBinary()
+                        || column.typeOid() == TypeOids.TEXT
+                        || column.typeOid() == TypeOids.VARCHAR
+                        || !hasExactBinaryForm(column.name()))
+        ? columns
+        : List.of();
+  }
+
+  /** Returns a DELETE for another copy, with an array parameter for each of {@code keyColumns}. */
+  public String formatArrayDeleteSql(List<ResultColumn> keyColumns) {
+    return "DELETE FROM %s AS target USING ROWS FROM (%s) AS changed (%s) WHERE %s = (%s)"
+        .formatted(
+            table.name().toSql(),
+            formatRange(0, keyColumns.size(), index -> "pg_catalog.unnest($" + (index + 1) + ')'),
+            formatList(keyNames, name -> name),
+            formatIdentity("target"),
+            keyColumns.stream()
+                .map(
+                    column ->
+                        "changed." + quoteIdentifier(column.name()) + "::" + column.typeName())
+                .collect(joining(", ")));
   }
 
   private void checkSupported(Analysis analysis) {

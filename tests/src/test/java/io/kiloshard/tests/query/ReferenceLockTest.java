@@ -270,6 +270,28 @@ class ReferenceLockTest {
     assertThat(countDistinctCopies("counted")).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"int, CASCADE", "varchar(9), NO ACTION"})
+  void longDeleteOfASelfReferencingTableIsOneStatementOnEachCopy(String keyType, String action)
+      throws SQLException {
+    Sql.executeSql(
+        holder,
+        "CREATE TABLE nodes (day date DEFAULT '2030-01-02', id %1$s, parent %1$s, PRIMARY KEY (id, day), FOREIGN KEY (parent, day) REFERENCES nodes ON DELETE %2$s) WITH (reference = true)"
+            .formatted(keyType, action),
+        "CREATE INDEX ON nodes (parent, day)",
+        "INSERT INTO nodes (id, parent) VALUES ('0', NULL), ('1', NULL)",
+        "INSERT INTO nodes (id, parent) SELECT n, 1 FROM generate_series(2, 16000) n",
+        "ANALYZE nodes");
+    try {
+      assertThat(Sql.executeUpdate(holder, "DELETE FROM nodes WHERE id::int > 0"))
+          .isEqualTo(16_000);
+      assertThat(Sql.queryLong(holder, "SELECT count(*) FROM accounts, nodes"))
+          .isEqualTo(ACCOUNT_COUNT);
+    } finally {
+      Sql.executeSql(holder, "DROP TABLE nodes");
+    }
+  }
+
   /** Deleting a row of {@code name}_discounts sets a price in {@code name} to {@code priceSql}. */
   private void createPricedTables(String name, int rowCount, String priceSql) throws SQLException {
     for (String template :
