@@ -10,4 +10,4 @@
 
 **Test.** `ReferenceLockTest.longDeleteOfASelfReferencingTableIsOneStatementOnEachCopy`.
 
-**Limits**, by reading. The error remains for a key of a built-in type that steps do not pass in binary, such as `char` or `inet`, and for a cycle through another table. An INSERT or UPDATE of that size is still divided.
+**Still open.** `longDeleteByACharacterKeyIsOneStatementOnEachCopy` is expected to fail. The error remains for a key of a built-in type that steps do not pass in binary, such as `char` or `inet`, and, by reading, for a cycle through another table. An INSERT or UPDATE of that size is still divided.

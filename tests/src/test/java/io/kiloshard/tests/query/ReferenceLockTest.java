@@ -292,6 +292,14 @@ class ReferenceLockTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-long-reference-delete-fails.md",
+      withExceptions = SQLException.class)
+  void longDeleteByACharacterKeyIsOneStatementOnEachCopy() throws SQLException {
+    longDeleteOfASelfReferencingTableIsOneStatementOnEachCopy("char(9)", "CASCADE");
+  }
+
   /** Deleting a row of {@code name}_discounts sets a price in {@code name} to {@code priceSql}. */
   private void createPricedTables(String name, int rowCount, String priceSql) throws SQLException {
     for (String template :
