@@ -17,6 +17,9 @@ A binary COPY checks the query that was described just before it in the same way
 **Cost.** A statement that was prepared just before such a change, with no execution in its session in between, gets the new types or that error. PostgreSQL would keep the old types.
 Only a Parse that returns during the change's lock, and is followed by a statement on another table before its Bind, still keeps them. That equals a Parse just before the lock (`parseWaitsForTheLockOfTheChange`, expected to fail).
 
+**Regression.** A model tester found that a PREPARE command before such a change then failed on every EXECUTE, and no driver repeats that command. It now asks a shard whether its catalog is current,
+which costs one round trip if a type is inferred, and keeps its types as in PostgreSQL (`prepareCommandHasTheTypesOfItsOwnTime`).
+
 **Damage.** Nothing records it. It affects the values written during or just after a change of their column's type, and later ones of a connection that prepared its statement then.
 
 **Test.** `InferredTypeTest`.

@@ -14,3 +14,6 @@
 **Damage.** Nothing records it. Compare the table's rows on each shard.
 
 **Tests.** `InsertTest.upsertChangesNoGeneratedKeyOfAReferenceTable` and `setDefaultLeavesTheCopiesOfAReferenceTableEqual`.
+
+**Regression.** A model tester found that the default `0::bigint` counted as computed, so the comparison needed the SELECT privilege. A number with a cast is now a constant
+(`ViewPrivilegesTest.actionWithAConstantDefaultNeedsNoPrivilegeOnItsTable`). An upsert of a generated primary key reads `xmax`, and so still needs SELECT on the whole table.

@@ -14,3 +14,6 @@
 
 **Still open.** Other locking subqueries keep the table lock. Without a LIMIT, a stage would lock rows that the outer query never reads, and another client's SKIP LOCKED would then omit them instead of waiting.
 `ReferenceLockTest.subqueryWithoutALimitLocksOnlyItsRows` is expected to fail.
+
+A model tester also found that SKIP LOCKED waits for a foreign key check's lock on another copy than the home copy. Skipping that row would mean releasing it on the copies that are already locked,
+and running the query again without it. That was not attempted (`skipLockedSkipsTheLockOfAForeignKeyCheckOnAnyCopy`, expected to fail).

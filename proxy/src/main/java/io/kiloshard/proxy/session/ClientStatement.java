@@ -13,6 +13,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.ddl.CatalogReloader;
 import io.kiloshard.proxy.engine.Operator;
@@ -114,6 +115,31 @@ public final class ClientStatement {
     if (!text.runsInProxy()) {
       session.getConfirmations().confirmCatalog(requireNonNull(plannedCatalog));
     }
+  }
+
+  /**
+   * Makes the inferred types final, by asking a shard whether their catalog is current. No client
+   * repeats a PREPARE command after a type has changed.
+   */
+  CompletableFuture<ClientStatement> confirmParameterTypes(Session session) {
+    if (text.runsInProxy()
+        || IntStream.range(0, getParameterTypes().length).noneMatch(this::isInferred)) {
+      return completedFuture(this);
+    }
+    return session
+        .runStatement(
+            () ->
+                (isPlanCurrent(session) ? completedFuture(plan) : refreshPlan(session))
+                    .thenCompose(
+                        _ ->
+                            session
+                                .getDetachedGateway()
+                                .executeOnAnyShard(ShardCall.ofCatalogRead("SELECT"))))
+        .thenApply(
+            _ -> {
+              confirmation = null;
+              return this;
+            });
   }
 
   /** Must be called for each Bind. */

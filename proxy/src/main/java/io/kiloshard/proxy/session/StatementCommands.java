@@ -55,6 +55,7 @@ final class StatementCommands {
                 session.prepareStatement(
                     StatementText.parseStatement(command.sql()),
                     clearUnknownTypes(command, expressions.getDescription().parameterTypes())))
+        .thenCompose(statement -> statement.confirmParameterTypes(session))
         .thenApply(
             statement -> {
               session.getStatements().addStatement(command.name(), statement);

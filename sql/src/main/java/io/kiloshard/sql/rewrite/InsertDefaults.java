@@ -23,10 +23,14 @@ import io.kiloshard.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Writes out the column defaults that cannot be left to the shard that stores the row. */
 public final class InsertDefaults {
+  private static final Pattern CAST_NUMBER =
+      Pattern.compile("\\([0-9.]+\\)::(smallint|integer|bigint|numeric(\\([0-9,]+\\))?)");
+
   private InsertDefaults() {}
 
   /**
@@ -70,9 +74,13 @@ public final class InsertDefaults {
         .anyMatch(
             column ->
                 column.isIdentity()
-                    || Lexer.tokenize(Objects.requireNonNullElse(column.defaultExpression(), ""))
-                        .stream()
-                        .anyMatch(token -> token.is("(")));
+                    || mayBeComputed(Objects.requireNonNullElse(column.defaultExpression(), "")));
+  }
+
+  /** PostgreSQL prints calls and operators with parentheses, but also some casts of a number. */
+  private static boolean mayBeComputed(String expression) {
+    return !CAST_NUMBER.matcher(expression).matches()
+        && Lexer.tokenize(expression).stream().anyMatch(token -> token.is("("));
   }
 
   /** Writes out each SET column = DEFAULT that needs it. Returns null if none does. */

@@ -125,6 +125,34 @@ class InferredTypeTest {
     assertThat(queryCodes()).containsExactly("7");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prepareCommandHasTheTypesOfItsOwnTime(boolean followsChange) throws SQLException {
+    String prepare = "PREPARE p AS INSERT INTO inferred VALUES ($1, $2)";
+    try (Connection other = cluster.openConnection(1)) {
+      executeSql(connection, prepare, "DEALLOCATE p");
+      executeSql(followsChange ? other : connection, followsChange ? ALTER : prepare);
+      executeSql(followsChange ? connection : other, followsChange ? prepare : ALTER);
+    }
+
+    executeSql(connection, "EXECUTE p(1, '007')");
+
+    assertThat(queryCodes()).containsExactly(followsChange ? "007" : "7");
+  }
+
+  @Test
+  void prepareCommandFollowsAChangeInItsTransaction() throws SQLException {
+    executeSql(
+        connection,
+        "BEGIN",
+        ALTER,
+        "PREPARE p AS INSERT INTO inferred VALUES ($1, $2)",
+        "EXECUTE p(1, '007')",
+        "COMMIT");
+
+    assertThat(queryCodes()).containsExactly("007");
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-parse-uses-outdated-types.md",

@@ -136,6 +136,22 @@ class ReferenceLockTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-reference-subquery-locks-table.md",
+      withExceptions = SQLException.class)
+  void skipLockedSkipsTheLockOfAForeignKeyCheckOnAnyCopy() throws SQLException {
+    Sql.executeSql(other, "SET lock_timeout = '1s'");
+    for (int accountId = 1; accountId <= ACCOUNT_COUNT; accountId++) {
+      Sql.executeSql(holder, "BEGIN", "UPDATE accounts SET coupon_id = 1 WHERE id = " + accountId);
+      assertThat(
+              Sql.queryLong(
+                  other, "SELECT id FROM coupons ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"))
+          .isEqualTo(2);
+      Sql.executeSql(holder, "ROLLBACK");
+    }
+  }
+
+  @Test
   void concurrentWorkersTakeEachRowOnce() throws Exception {
     Sql.executeSql(
         holder,

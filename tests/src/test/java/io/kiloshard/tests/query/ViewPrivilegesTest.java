@@ -70,6 +70,19 @@ class ViewPrivilegesTest {
   }
 
   @Test
+  void actionWithAConstantDefaultNeedsNoPrivilegeOnItsTable() throws SQLException {
+    Sql.executeSql(
+        owner,
+        "CREATE TABLE grades (id numeric PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE jobs (id int PRIMARY KEY, grade numeric DEFAULT 0::numeric(4, 1) REFERENCES grades ON DELETE SET DEFAULT) WITH (reference = true)",
+        "INSERT INTO grades VALUES (0), (1)",
+        "INSERT INTO jobs VALUES (1, 1)",
+        "REVOKE ALL ON jobs FROM kiloshard_application, kiloshard_read_only");
+
+    assertThat(Sql.executeUpdate(reader, "DELETE FROM grades WHERE id = 1")).isOne();
+  }
+
+  @Test
   void nestedViewNeedsPrivilegesOnlyUnderSecurityInvoker() throws SQLException {
     Sql.executeSql(owner, "REVOKE SELECT ON payroll FROM kiloshard_read_only");
     assertThat(Sql.queryLong(reader, "TABLE totals")).isEqualTo(210);
