@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.FutureTask;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,6 +106,63 @@ class RestoreTest {
       restored.runCommand("up", "--port=" + empty.firstPort());
       try (Connection connection = restored.openConnection()) {
         assertThat(queryString(connection, "SELECT lower(name) FROM buyers")).isEqualTo("é");
+      }
+    }
+  }
+
+  /** Also runs the runbook's repair, whose failure is not the expected one. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-restored-cluster-needs-its-point.md",
+      withExceptions = RefusedIdentityException.class)
+  void restoredClusterSurvivesTheLossOfAllMetadata() throws Exception {
+    Path archive = copyArchive("archive");
+    EmptyCluster empty = EmptyCluster.create();
+    try (TestCluster restored = empty.cluster()) {
+      restored.runCommand("backup", "restore", "--from=" + archive, "--time=" + firstPointTime);
+      restored.runCommand("up", "--port=" + empty.firstPort());
+      try (Connection connection = restored.openConnection()) {
+        executeSql(connection, "UPDATE buyers SET name = 'later'");
+      }
+      deleteMetadata(restored);
+      for (NodeConfig node : restored.getConfig().nodes()) {
+        restored.startNode(node.name());
+      }
+      Polling.waitUntil(
+          "the proxy is ready or the shard is refused",
+          () ->
+              restored.isReady("proxy-0")
+                  || restored.tryCommand("status").output().contains("has identity"));
+      if (restored.isReady("proxy-0")) {
+        return;
+      }
+
+      deleteMetadata(restored);
+      Path pointFile = archive.resolve("points/point-" + listPoints(archive).first());
+      for (NodeConfig node : restored.getConfig().getNodes(Role.CONTROLLER)) {
+        Path nodeDirectory =
+            Files.createDirectories(restored.getConfig().getNodeDirectory(node.name()));
+        try (var input = new GZIPInputStream(Files.newInputStream(pointFile))) {
+          Files.copy(input, nodeDirectory.resolve("restore-point.json"));
+        }
+      }
+      restored.runCommand("up");
+      try (Connection connection = restored.openConnection()) {
+        assertThat(queryString(connection, "SELECT name FROM buyers")).isEqualTo("later");
+      }
+      throw new RefusedIdentityException();
+    }
+  }
+
+  private static final class RefusedIdentityException extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static void deleteMetadata(TestCluster cluster) throws IOException {
+    cluster.runCommand("down");
+    for (NodeConfig node : cluster.getConfig().nodes()) {
+      if (node.role() == Role.METADATA || node.role() == Role.CONTROLLER) {
+        DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(node.name()));
       }
     }
   }
