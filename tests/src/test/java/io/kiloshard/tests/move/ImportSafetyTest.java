@@ -488,12 +488,8 @@ class ImportSafetyTest {
     runImport("cutover");
     executeSql(
         target, "REVOKE DELETE ON drafts FROM demoted", "GRANT INSERT ON reviews TO demoted");
-    String config = Files.readString(cluster.getConfigFile());
-    String changedConfig =
-        config.replaceFirst("(?s)(demoted.*?access: \")application", "$1read_only");
-    assertThat(changedConfig).isNotEqualTo(config);
 
-    restartAgent(changedConfig);
+    changeAccess("demoted", AccessLevel.READ_ONLY);
     // This shard replays the import's GRANT statements after the demotion.
     cluster.runCommand("shard", "add");
     try (Connection demoted = openUserConnection("demoted")) {
@@ -507,7 +503,7 @@ class ImportSafetyTest {
       executeSql(demoted, "TABLE drafts", "INSERT INTO reviews SELECT generate_series(1, 20)");
     }
 
-    restartAgent(config);
+    changeAccess("demoted", AccessLevel.APPLICATION);
     try (Connection promoted = openUserConnection("demoted")) {
       executeSql(promoted, "INSERT INTO drafts SELECT generate_series(1, 20)");
       for (int id = 1; id <= 20; id++) {
@@ -517,8 +513,12 @@ class ImportSafetyTest {
     cluster.runCommand("shard", "remove", "shard-2");
   }
 
-  private static void restartAgent(String config) throws IOException {
-    Files.writeString(cluster.getConfigFile(), config);
+  private static void changeAccess(String userName, AccessLevel access) throws IOException {
+    String config = Files.readString(cluster.getConfigFile());
+    String changedConfig =
+        config.replaceFirst("(?s)(" + userName + ".*?access: \")\\w+", "$1" + access);
+    assertThat(changedConfig).isNotEqualTo(config);
+    Files.writeString(cluster.getConfigFile(), changedConfig);
     cluster.stopNode("agent-0");
     cluster.startNode("agent-0");
     cluster.waitUntilReady();
