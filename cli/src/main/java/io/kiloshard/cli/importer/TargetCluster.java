@@ -184,10 +184,29 @@ final class TargetCluster {
         owner,
         "CREATE SCHEMA %s; CREATE TABLE %s (name text PRIMARY KEY, value text NOT NULL DEFAULT '')"
             .formatted(STATE_SCHEMA, STEP_TABLE));
+    restrictStepTable(owner);
     for (Map.Entry<String, String> entry : initialValues.entrySet()) {
       Queries.execute(
           owner, "INSERT INTO " + STEP_TABLE + " VALUES (?, ?)", entry.getKey(), entry.getValue());
     }
+  }
+
+  /** The owner runs the statements in the table, so it must not keep the default privileges. */
+  private static void restrictStepTable(Connection owner) throws SQLException {
+    String grantees =
+        Queries.queryValue(
+            owner,
+            String.class,
+            """
+            SELECT pg_catalog.concat_ws(', ', 'PUBLIC', pg_catalog.string_agg(DISTINCT grantee::pg_catalog.regrole::text, ', '))
+              FROM pg_catalog.pg_class, pg_catalog.aclexplode(relacl)
+             WHERE oid = pg_catalog.to_regclass(?) AND grantee NOT IN (0, relowner)
+            """,
+            STEP_TABLE);
+    executeScript(
+        owner,
+        "REVOKE ALL ON %1$s FROM %2$s; GRANT USAGE ON SCHEMA %3$s TO %4$s; GRANT SELECT, INSERT, UPDATE ON %1$s TO %4$s"
+            .formatted(STEP_TABLE, grantees, STATE_SCHEMA, ClusterConfig.IMPORT_USER_NAME));
   }
 
   static void dropStepTable(Connection owner) throws SQLException {

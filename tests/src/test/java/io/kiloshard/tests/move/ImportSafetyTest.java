@@ -590,6 +590,25 @@ class ImportSafetyTest {
     }
   }
 
+  /** An abort runs the statements in that table as the migration user. */
+  @Test
+  void onlyTheImportCanUseItsStepTable() throws Exception {
+    executeSql(source, "CREATE TABLE coupons (id int PRIMARY KEY); INSERT INTO coupons VALUES (1)");
+    executeSql(target, "ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO shop");
+    try {
+      runImport("start");
+    } finally {
+      executeSql(target, "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM shop");
+    }
+
+    for (String name : List.of("shop", "stranger")) {
+      try (Connection connection = openUserConnection(name)) {
+        assertSqlState("42501", connection, "UPDATE import_progress.steps SET value = ''");
+      }
+    }
+    runImport("abort");
+  }
+
   /** The source has no TLS. */
   @ParameterizedTest
   @CsvSource({
