@@ -18,3 +18,8 @@ again.
 **Identity and serial columns.** A model tester later showed the same mistake for them (`accept_data_loss_replays_empty_table_ddl`). The replay of ADD COLUMN numbered the old rows from the
 shard's own sequence, so lookups by a routing ID missed them and `serial` values repeated. The replay now refuses that statement on a distributed table with rows, and the repair checks
 the values of each new routing ID. That costs two reads of the schema for each replayed ADD, and a scan of each renamed table that has a routing ID.
+
+**Foreign rows.** The same tester showed that the check was skipped once a bucket had left the shard (`accept_data_loss_skips_placement_check`); the cleaner deletes only the buckets that were present.
+It is now skipped only for a table that may merely be renamed, or whose shard key may be, since its foreign rows would fail it. A table that also changed its placement, and looks like such a rename, is still missed.
+The test also showed that the cleaner took a table for dropped once the repair had replayed its rename, and so left its foreign rows. It now waits for the repaired catalog in that case.
+Test: `OldDiskAfterMoveTest.repairChecksThePlacementWhileTheShardHasForeignRows`.

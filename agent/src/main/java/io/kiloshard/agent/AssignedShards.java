@@ -120,6 +120,8 @@ final class AssignedShards implements AutoCloseable {
       ShardSchema.acceptDataLoss(connection, shard);
       // Until the commit below, no agent serves the disk and no other acceptance proceeds.
       ShardSchema.rollBackPreparedSchemaChanges(autocommitConnection);
+      OwnershipStore.refuseIncompleteRows(
+          connection, database.createMoverDataSource(), shard.name(), table);
       ShardSchema.markCatalogForRepair(connection);
       OwnershipStore.adoptMoves(connection, table);
       connection.commit();

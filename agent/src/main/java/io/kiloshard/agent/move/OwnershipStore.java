@@ -5,16 +5,23 @@ import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.MoveAttempt;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import javax.sql.DataSource;
 
 /** Keeps a shard's {@link Ownership} durable, and its gate in step with it. Thread-safe. */
 public final class OwnershipStore {
@@ -32,6 +39,39 @@ public final class OwnershipStore {
   /** Stores the moves of {@code table} that a disk has missed. The shard must not be serving. */
   public static void adoptMoves(Connection connection, RoutingTable table) throws SQLException {
     writeRecord(connection, readRecord(connection).adoptMoves(table));
+  }
+
+  /**
+   * Throws if {@link #adoptMoves} would serve rows of an unfinished import or deletion. They can be
+   * a part of a transaction, but also the only copy, so the operator deletes them.
+   */
+  public static void refuseIncompleteRows(
+      Connection connection, DataSource moverSource, String shardName, RoutingTable routingTable)
+      throws SQLException {
+    BucketSet buckets = readRecord(connection).findIncompleteBuckets(routingTable);
+    if (buckets.isEmpty()) {
+      return;
+    }
+    var deleteStatements = new ArrayList<String>();
+    try (Connection mover = moverSource.getConnection()) {
+      TransferSettings.applyMoverSettings(mover);
+      for (Table table : BucketRows.listTables(ShardSchema.readCatalog(connection), buckets)) {
+        String selection = BucketRows.formatSelection(table, buckets);
+        if (!table.isInternal()
+            && Queries.queryValue(
+                mover, Boolean.class, "SELECT EXISTS (SELECT " + selection + ")")) {
+          deleteStatements.add("DELETE " + selection + ";");
+        }
+      }
+    }
+    if (!deleteStatements.isEmpty()) {
+      // The command takes 55000 for a loss that has been accepted already.
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          ("the disk of %s has an incomplete copy of the buckets %s; save and delete these rows directly in its PostgreSQL,"
+                  + " referencing tables first, and run this command again, or restore a newer disk:%n%s")
+              .formatted(shardName, buckets, String.join("\n", deleteStatements)));
+    }
   }
 
   public static List<BucketOwner> readClaims(Connection connection) throws SQLException {

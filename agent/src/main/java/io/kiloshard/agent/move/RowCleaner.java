@@ -79,6 +79,11 @@ final class RowCleaner {
               });
         } catch (SQLException e) {
           BucketRows.ignoreDroppedTable(e);
+          // The repair replays a rename before it replaces the catalog, so the table may exist.
+          if (catalog.needsRepair()) {
+            deferDeletion();
+            return;
+          }
         }
       }
       deleteRowsThatChangedPartition(connection, catalog, buckets);

@@ -159,6 +159,15 @@ public record Ownership(
         releases);
   }
 
+  /** Returns the buckets that {@link #adoptMoves} would own with a partial import or deletion. */
+  public BucketSet findIncompleteBuckets(RoutingTable table) {
+    BucketSet incomplete =
+        releases.stream()
+            .map(release -> release.attempt().buckets())
+            .reduce(present.subtract(getOwned()), BucketSet::subtract);
+    return incomplete.subtract(BucketSet.ALL.subtract(adoptMoves(table).getOwned()));
+  }
+
   public Ownership recordDeletion(BucketSet buckets) {
     return new Ownership(
         formatVersion, shardId, claims, present.subtract(buckets), imports, releases);

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Some schema changes need an empty table or valid IDs, but an old disk can have earlier rows. */
 final class OldRowPlacement {
@@ -56,8 +57,8 @@ final class OldRowPlacement {
       }
       Table previous =
           old.findTable(table.name()).filter(found -> hasSamePlacement(found, table)).orElse(null);
-      // While a shard has foreign rows, statements filter by bucket, and a deletion follows.
-      if (previous == null && !hasForeignRows) {
+      // The foreign rows of a renamed table would fail the check, although their deletion follows.
+      if (previous == null && !(hasForeignRows && mayBeRenamed(old, current, table))) {
         checks.add(
             RowCheck.requireNoRow(
                 table,
@@ -135,6 +136,22 @@ final class OldRowPlacement {
                 throw createError(shard, name, "it got a column with an identity or a sequence");
               }
             });
+  }
+
+  /**
+   * Tests whether {@code table} can differ from one of {@code old} only by its or its key's name.
+   */
+  private static boolean mayBeRenamed(Catalog old, Catalog current, Table table) {
+    return old.findTable(table.name())
+        .map(Stream::of)
+        .orElseGet(
+            () -> old.tables().stream().filter(other -> current.findTable(other.name()).isEmpty()))
+        .anyMatch(
+            other ->
+                hasSamePlacement(other, table)
+                    || (other.kind() == table.kind()
+                        && other.shardKey() != null
+                        && table.findColumn(other.shardKey()).isEmpty()));
   }
 
   private static boolean hasSamePlacement(Table first, Table second) {

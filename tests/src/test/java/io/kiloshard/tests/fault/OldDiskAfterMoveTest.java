@@ -9,7 +9,9 @@ import io.kiloshard.core.testing.Polling;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,78 @@ class OldDiskAfterMoveTest {
             "the rows of bucket 2 are deleted",
             () -> Sql.queryLong(shard, countBucketRows + 2) == 0);
       }
+    }
+  }
+
+  @Test
+  void repairRefusesTheIncompleteCopyOfAMove() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      long buyer =
+          Sql.queryLong(
+              connection,
+              "SELECT min(n) FROM generate_series(1::int8, 10000) n WHERE kiloshard.get_bucket(n) = 1023");
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE orders (buyer bigint, number int) WITH (shard_key = 'buyer')",
+          "INSERT INTO orders SELECT %d, generate_series(1, 100000)".formatted(buyer));
+      cluster.runCommand("moves", "throttle", "1000");
+      var move =
+          new FutureTask<>(() -> cluster.runCommand("bucket", "move", "1023", "--to", "shard-0"));
+      Thread.startVirtualThread(move);
+      try (Connection shard = cluster.openShardConnection("shard-0")) {
+        Polling.waitUntil(
+            "the target has rows", () -> Sql.queryLong(shard, "SELECT count(*) FROM orders") > 0);
+        // An import commits asynchronously.
+        Sql.executeSql(shard, "CHECKPOINT");
+      }
+      Path oldCopy = OldDisks.copyDisk(cluster, "shard-0", ".old");
+      cluster.runCommand("moves", "throttle", "0");
+      move.get();
+      OldDisks.restoreDisk(cluster, "shard-0", oldCopy);
+      OldDisks.waitUntilStale(cluster, "shard-0");
+
+      String error = cluster.tryCommand("node", "accept-data-loss", "shard-0").errorOutput();
+
+      assertThat(error).contains("an incomplete copy of the buckets [1023]");
+      try (Connection shard = cluster.openShardConnection("shard-0")) {
+        Sql.executeSql(shard, error.substring(error.indexOf("DELETE FROM")));
+      }
+      cluster.runCommand("node", "accept-data-loss", "shard-0");
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM orders")).isZero();
+    }
+  }
+
+  @Test
+  void repairChecksThePlacementWhileTheShardHasForeignRows() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE accounts (id int); CREATE TABLE items (id int) WITH (shard_key = 'id')",
+          "CREATE TABLE blockers (id int) WITH (shard_key = 'id')",
+          "INSERT INTO accounts SELECT generate_series(1, 100)",
+          "INSERT INTO items SELECT generate_series(1, 10000)");
+      OldDisks.restoreDiskAfter(
+          cluster,
+          "shard-0",
+          () -> {
+            Sql.executeSql(
+                connection,
+                "TRUNCATE accounts; ALTER TABLE accounts SET (shard_key = 'id')",
+                "ALTER TABLE items RENAME id TO item; ALTER TABLE items RENAME TO products");
+            cluster.runCommand("bucket", "move", "2", "--to", "shard-1");
+          });
+      try (Connection shard = cluster.openShardConnection("shard-0")) {
+        // The deletion of bucket 2 waits for this lock, so the shard keeps its foreign rows.
+        Sql.executeSql(shard, "BEGIN", "LOCK blockers IN SHARE MODE");
+        assertThat(cluster.tryCommand("node", "accept-data-loss", "shard-0").errorOutput())
+            .contains("rows of public.accounts from before a change of its placement");
+
+        Sql.executeSql(shard, "COMMIT", "DELETE FROM accounts");
+      }
+      cluster.runCommand("node", "accept-data-loss", "shard-0");
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM products")).isEqualTo(10_000);
     }
   }
 
