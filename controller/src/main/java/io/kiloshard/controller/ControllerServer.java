@@ -78,7 +78,8 @@ public final class ControllerServer implements AutoCloseable {
             RoutingTable.class,
             (saved, stored) -> saved.nextShardId() > stored.nextShardId() ? saved : stored);
     replication = new ReplicationManager(config, store, client);
-    backups = new BackupService(config, configFile, nodeName, store, state);
+    backups =
+        new BackupService(config, configFile, nodeName, store, state, new AgentClient(client));
     recordSaver =
         new PeriodicTask(RECORD_SAVE_INTERVAL, this::saveRecords).startThread("record-saver");
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.RecordCopy;
 import io.kiloshard.core.concurrent.PeriodicTask;
@@ -45,6 +46,7 @@ public final class BackupService {
   private final Path configFile;
   private final MetadataStore store;
   private final ClusterState clusterState;
+  private final AgentClient agents;
   private final IdNumberRegistry idNumbers;
   private final RecordCopy<BackupState> requestCopy;
   private volatile BackupState cachedState = BackupState.NONE;
@@ -55,12 +57,14 @@ public final class BackupService {
       Path configFile,
       String nodeName,
       MetadataStore store,
-      ClusterState clusterState) {
+      ClusterState clusterState,
+      AgentClient agents) {
     this.config = config;
     this.configFile = configFile;
     latestConfig = config;
     this.store = store;
     this.clusterState = clusterState;
+    this.agents = agents;
     idNumbers = new IdNumberRegistry(config, nodeName, store);
     requestCopy =
         new RecordCopy<>(
@@ -82,7 +86,7 @@ public final class BackupService {
 
   /** Runs until this thread is interrupted. */
   public void runAsLeader() {
-    try (var archiver = new ClusterArchiver(config, store, clusterState)) {
+    try (var archiver = new ClusterArchiver(config, store, clusterState, agents)) {
       new PeriodicTask(POLL_INTERVAL, new Schedule(archiver)::runDueRound).run();
     }
   }

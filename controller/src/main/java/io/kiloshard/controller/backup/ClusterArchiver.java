@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.config.ClusterConfig;
@@ -35,15 +36,18 @@ final class ClusterArchiver implements AutoCloseable {
   private final ClusterConfig config;
   private final MetadataStore store;
   private final ClusterState state;
+  private final AgentClient agents;
   private final Map<ShardInfo, ShardArchiver> archivers = new HashMap<>();
 
   /** The time of the archive's last point, or 0 before it has been read. */
   private long lastPointMillis;
 
-  ClusterArchiver(ClusterConfig config, MetadataStore store, ClusterState state) {
+  ClusterArchiver(
+      ClusterConfig config, MetadataStore store, ClusterState state, AgentClient agents) {
     this.config = config;
     this.store = store;
     this.state = state;
+    this.agents = agents;
   }
 
   /**
@@ -168,7 +172,7 @@ final class ClusterArchiver implements AutoCloseable {
     }
     for (ShardInfo shard : routing.shards()) {
       if (shard.state() != ShardInfo.State.CREATING) {
-        archivers.computeIfAbsent(shard, _ -> new ShardArchiver(config, shard));
+        archivers.computeIfAbsent(shard, _ -> new ShardArchiver(config, agents, shard));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.routing.ShardInfo;
 import java.io.IOException;
@@ -14,14 +15,16 @@ final class ShardArchiver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardArchiver.class);
 
   private final ClusterConfig config;
+  private final AgentClient agents;
   private final ShardInfo shard;
   private @Nullable WalSource source;
   private @Nullable WalCopier copier;
   private @Nullable BaseBackup runningBackup;
   private long baseMillis;
 
-  ShardArchiver(ClusterConfig config, ShardInfo shard) {
+  ShardArchiver(ClusterConfig config, AgentClient agents, ShardInfo shard) {
     this.config = config;
+    this.agents = agents;
     this.shard = shard;
   }
 
@@ -91,7 +94,7 @@ final class ShardArchiver implements AutoCloseable {
 
   private WalChain extendChain(Archive archive) throws IOException, SQLException {
     WalSource session = getSource();
-    session.checkShard(shard);
+    session.checkShard(shard, agents);
     session.createSlot();
     long endLsn = session.writeMarker();
     if (copier == null) {

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.routing.ShardInfo;
@@ -17,6 +18,9 @@ final class WalSource implements AutoCloseable {
   private final Connection connection;
   private final int segmentSize;
   private final int timeline;
+
+  /** A disk changes only while its server is down, which ends this session. */
+  private boolean isCheckedByAgent;
 
   private WalSource(Connection connection) throws SQLException {
     this.connection = connection;
@@ -50,8 +54,20 @@ final class WalSource implements AutoCloseable {
     return timeline;
   }
 
-  /** Fails unless an agent has accepted the server's disk since the server started. */
-  void checkShard(ShardInfo shard) throws SQLException {
+  /** Fails unless an agent has served the disk since the server started, and it needs no repair. */
+  void checkShard(ShardInfo shard, AgentClient agents) throws SQLException {
+    checkBookkeeping(shard);
+    if (!isCheckedByAgent) {
+      // An agent raises the epoch before it compares the disk with the witnesses.
+      if (!agents.fetchIsServing(shard)) {
+        throw new SQLException("it is not being served");
+      }
+      checkBookkeeping(shard);
+      isCheckedByAgent = true;
+    }
+  }
+
+  private void checkBookkeeping(ShardInfo shard) throws SQLException {
     String sql =
         """
         SELECT identity = ? AND NOT stale
@@ -60,6 +76,11 @@ final class WalSource implements AutoCloseable {
         """;
     if (!queryValue(Boolean.class, sql, shard.identity())) {
       throw new SQLException("it is not being served");
+    }
+    // See Catalog.needsRepair.
+    if (queryValue(Boolean.class, "SELECT version < 0 FROM kiloshard.catalog")) {
+      throw new SQLException(
+          "its disk lacks commits, and 'node accept-data-loss' has not finished");
     }
   }
 

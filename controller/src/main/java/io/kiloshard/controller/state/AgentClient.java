@@ -21,6 +21,7 @@ import java.util.function.Function;
 /** Concurrent control calls to the agents. A shard that does not answer is absent from a result. */
 public final class AgentClient {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SERVING_CHECK_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
 
   private final ControlClient client;
@@ -62,6 +63,20 @@ public final class AgentClient {
             reply ->
                 Optional.ofNullable(reply.writingShardIds()).map(ids -> ids.contains(shard.id())))
         .exceptionally(_ -> Optional.empty())
+        .join();
+  }
+
+  /** Tests whether the agent of {@code shard} has activated it. Returns false after a timeout. */
+  public boolean fetchIsServing(ShardInfo shard) {
+    return client
+        .callAsync(
+            getAgentAddress(shard),
+            LoadReport.METHOD,
+            new Empty(),
+            LoadReport.class,
+            SERVING_CHECK_TIMEOUT)
+        .thenApply(reply -> reply.loadByShard().containsKey(shard.id()))
+        .exceptionally(_ -> false)
         .join();
   }
 
