@@ -60,11 +60,19 @@ final class AdminJob implements AutoCloseable {
    */
   ClusterStatus waitUntil(Predicate<ClusterStatus> isComplete)
       throws IOException, InterruptedException {
+    return waitUntil(isComplete, _ -> false);
+  }
+
+  /** Ignores a cancellation of the moves while {@code continuesAfterCancel} holds. */
+  ClusterStatus waitUntil(
+      Predicate<ClusterStatus> isComplete, Predicate<ClusterStatus> continuesAfterCancel)
+      throws IOException, InterruptedException {
     try (var progress = new ProgressBar(progressOutput, "Moving")) {
       int totalCount = 0;
       while (true) {
         ClusterStatus status = controller.getStatus();
-        if (status.plan().cancelCount() > initialStatus.plan().cancelCount()) {
+        if (status.plan().cancelCount() > initialStatus.plan().cancelCount()
+            && !continuesAfterCancel.test(status)) {
           throw new IOException("the bucket moves were cancelled");
         }
         int pendingCount = status.plan().targetsByBucket().size();

@@ -36,7 +36,15 @@ final class ShardRemoveCommand implements Callable<Integer> {
             "no serving shard can confirm that %s has been removed; repeat the command later"
                 .formatted(name));
       }
-      ClusterStatus finalStatus = job.waitUntil(status -> status.findShard(name).isEmpty());
+      // A cancellation makes the shard active again only if it still owns buckets.
+      ClusterStatus finalStatus =
+          job.waitUntil(
+              status -> status.findShard(name).isEmpty(),
+              status ->
+                  status
+                      .findShard(name)
+                      .map(shard -> shard.state().equals("draining"))
+                      .orElse(true));
       if (hasLocalNodes) {
         LocalCluster cluster = options.openCluster();
         cluster.deleteNodes(cluster.getConfig().getShardNodes(name));

@@ -96,6 +96,23 @@ class InterruptedMembershipTest {
   }
 
   @Test
+  void removalOfAShardWithoutBucketsContinuesAfterMovesCancel() throws SQLException {
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    Sql.executeSql(connection, "BEGIN", "INSERT INTO rates DEFAULT VALUES");
+    var removal = startCommand("shard", "remove", "shard-1");
+    try {
+      Polling.waitUntil(
+          "the removal waits", () -> cluster.getStatus().toString().contains("must end first"));
+      cluster.runCommand("moves", "cancel");
+    } finally {
+      Sql.executeSql(connection, "COMMIT");
+    }
+
+    assertThat(removal.join().exitCode()).as(removal.join().errorOutput()).isZero();
+    assertThat(cluster.getConfig().findNode("shard-1")).isEmpty();
+  }
+
+  @Test
   void removesALostShardAndRollsBackTheTransactionsThatNameIt() throws Exception {
     cluster.runCommand("shard", "add", "--no-rebalance");
     int shardId =
