@@ -10,4 +10,6 @@ Found by a model tester: `escrow_accepts_failing_update`.
 The index's error still comes when the reservation is applied, usually at COMMIT. Refusing such an index would fail every later schema change of an existing table that has one.
 Taking no reservation would serialize the writers of tables whose index expressions never fail.
 
-**Tests.** `EscrowTest.guardThatOverflowsItsTypeFails` and `errorOfAnIndexExpressionIsNoSerializationFailure`.
+The first fix missed `bigint`, as another model tester found (`escrow_guard_overflows_bigint`): the sum saturates at that type's limits. PostgreSQL now also runs a statement whose term reaches one of them.
+
+**Tests.** `EscrowTest.guardThatOverflowsItsTypeFails`, `guardThatOverflowsBigintFails` and `errorOfAnIndexExpressionIsNoSerializationFailure`.

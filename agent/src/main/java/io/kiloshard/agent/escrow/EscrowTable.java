@@ -112,7 +112,11 @@ final class EscrowTable {
       int column = columnNames.indexOf(guard.term().column());
       long value =
           Increment.addSaturated(values[column], decodeOffset(call, guard.term()).orElseThrow());
-      if (value < typeRanges.get(column).minValue() || value > typeRanges.get(column).maxValue()) {
+      // A saturated sum is within the range of bigint.
+      if (value == Long.MIN_VALUE
+          || value == Long.MAX_VALUE
+          || value < typeRanges.get(column).minValue()
+          || value > typeRanges.get(column).maxValue()) {
         return true;
       }
     }

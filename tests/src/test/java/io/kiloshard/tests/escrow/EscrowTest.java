@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -94,6 +95,15 @@ class EscrowTest {
   @ValueSource(strings = {"n + 2147483640 > 0", "n + 2147483640 < 0"})
   void guardThatOverflowsItsTypeFails(String guard) throws SQLException {
     assertSqlState("22003", first, "UPDATE escrow_stock SET n = n - 1 WHERE id = 1 AND " + guard);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9223372036854775806, sold + 3 < 0", "-9223372036854775807, sold - 3 > 0"})
+  void guardThatOverflowsBigintFails(long value, String guard) throws SQLException {
+    executeSql(autocommit, "UPDATE escrow_stock SET sold = " + value + " WHERE id = 1");
+
+    assertSqlState(
+        "22003", first, "UPDATE escrow_stock SET sold = sold + 1 WHERE id = 1 AND " + guard);
   }
 
   @Test
