@@ -6,12 +6,15 @@ import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.ReplicaIdentityErrors;
 import io.kiloshard.core.routing.BucketSet;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Deletes the rows of buckets that a shard has released or has failed to import. */
 final class RowCleaner {
@@ -93,12 +96,21 @@ final class RowCleaner {
         return;
       }
     } catch (SQLException e) {
-      lastError = "cannot delete the rows of moved buckets: " + e.getMessage();
+      lastError = "cannot delete the rows of moved buckets: " + formatError(e);
       throw e;
     }
     store.applyTransition(ownership -> ownership.recordDeletion(buckets));
     lastError = null;
     importWaiting = false;
+  }
+
+  private static String formatError(SQLException error) {
+    ServerErrorMessage message =
+        error instanceof PSQLException serverError ? serverError.getServerErrorMessage() : null;
+    return message != null
+            && ReplicaIdentityErrors.isVirtualColumnError(error.getSQLState(), message.getRoutine())
+        ? message.getMessage() + ". " + ReplicaIdentityErrors.HINT
+        : String.valueOf(error.getMessage());
   }
 
   /** A write to a reference table can move a row to a partition that has been cleaned. */

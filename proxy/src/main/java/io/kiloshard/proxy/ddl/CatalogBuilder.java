@@ -70,7 +70,10 @@ final class CatalogBuilder {
     for (Relation relation : after.relations()) {
       PlacementRules.checkRelation(withTables, relation, mayLackKey(relation));
       PlacementRules.checkVirtualColumns(
-          withTables, relation, before.findRelation(relation.oid()), after.isRestoringDump());
+          withTables,
+          relation,
+          before.findRelation(relation.oid()).filter(_ -> !replacesPlacement(relation)),
+          after.isRestoringDump());
     }
     Optional<SqlException> violation = ForeignKeyLocality.findViolation(withTables);
     if (violation.isPresent() && !isPlacingTables()) {
@@ -100,6 +103,11 @@ final class CatalogBuilder {
     Placement placement = change.placement();
     return placement != null && placement.replacesExisting()
         || ForeignKeyLocality.findViolation(catalog).isPresent();
+  }
+
+  private boolean replacesPlacement(Relation relation) {
+    Placement placement = change.placement();
+    return relation.oid() == after.targetOid() && placement != null && placement.replacesExisting();
   }
 
   private boolean mayLackKey(Relation relation) {

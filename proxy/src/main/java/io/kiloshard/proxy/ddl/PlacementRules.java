@@ -67,7 +67,8 @@ final class PlacementRules {
   /**
    * Refuses a table whose UPDATE and DELETE statements PostgreSQL would reject, because it is
    * published for moves. A dump adds the primary key last, so {@code isRestoringDump} lets the
-   * table lack it, and later statements leave that state to the restore.
+   * table lack it, and later statements leave that state to the restore. {@code previous} is empty
+   * if the statement creates the table or sets its placement.
    */
   static void checkVirtualColumns(
       Catalog catalog, Relation relation, Optional<Relation> previous, boolean isRestoringDump) {

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.kiloshard.core.error.ReplicaIdentityErrors;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
@@ -194,7 +195,7 @@ public final class Session implements QueryContext {
                 SqlState.OUTCOME_UNKNOWN,
                 "the statement failed after a write had committed: " + error.getMessage())
             .withHint("Check the stored rows before you repeat the statement.")
-        : error;
+        : ReplicaIdentityErrors.translateError(error);
   }
 
   /** Aborts the statement that failed with {@code error}. The future never fails. */

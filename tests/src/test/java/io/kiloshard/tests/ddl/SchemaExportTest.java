@@ -1,11 +1,13 @@
 package io.kiloshard.tests.ddl;
 
+import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kiloshard.core.catalog.SqlText;
@@ -14,6 +16,7 @@ import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TransferLoad;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,6 +25,10 @@ import java.util.Properties;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A schema with every kind of placement, and with triggers, through dumps and bucket moves. */
 class SchemaExportTest {
@@ -119,6 +126,121 @@ class SchemaExportTest {
           "ALTER TABLE sharded_values ADD note text");
     } finally {
       executeSql(connection, "DROP TABLE IF EXISTS sharded_values, home_values");
+    }
+  }
+
+  @Test
+  void keylessTableWithAVirtualColumnCannotBeShardedAfterItsRestore() throws SQLException {
+    restoreKeylessVirtualTable("");
+    try {
+      String shardingSql = "ALTER TABLE events SET (shard_key = 'id')";
+      assertThatThrownBy(() -> executeSql(connection, shardingSql))
+          .hasMessageContaining("a virtual generated column without a primary key");
+
+      executeSql(connection, "ALTER TABLE events ADD PRIMARY KEY (id)", shardingSql);
+    } finally {
+      executeSql(connection, "DROP TABLE events");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE events SET amount = 1", "DELETE FROM events WHERE id = 1"})
+  void writeOfAKeylessTableWithAVirtualColumnGetsAHint(String sql) throws SQLException {
+    restoreKeylessVirtualTable("WITH (shard_key = 'id')");
+    try {
+      assertSqlState("0A000", connection, sql);
+      assertThatThrownBy(() -> executeSql(connection, sql))
+          .hasMessageContainingAll("events", "Add a primary key");
+    } finally {
+      executeSql(connection, "DROP TABLE events");
+    }
+  }
+
+  @Test
+  void statusHasAHintWhileAKeylessTableWithAVirtualColumnBlocksAMove() throws SQLException {
+    restoreKeylessVirtualTable("WITH (shard_key = 'id')");
+    try {
+      executeSql(connection, "INSERT INTO events (id) SELECT generate_series(1, 5000)");
+      String bucket = cluster.getStatus().at("/shards/1/buckets/1").asText();
+      cluster.runCommand("bucket", "move", bucket, "--to=shard-0");
+      waitUntil(
+          "status reports the failed deletion",
+          () -> cluster.getStatus().toString().contains("cannot delete the rows"));
+      assertThat(cluster.runCommand("status")).contains("events", "Add a primary key");
+
+      executeSql(connection, "ALTER TABLE events ADD PRIMARY KEY (id)");
+
+      waitUntil(
+          "shard-1 has deleted the moved rows",
+          () -> cluster.getStatus().at("/shards/1/foreign_bucket_count").asInt() == 0);
+      assertThat(queryLong(connection, "SELECT count(*) FROM events")).isEqualTo(5000);
+    } finally {
+      executeSql(connection, "DROP TABLE events");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-virtual-column-cannot-be-restored.md",
+      withExceptions = SQLException.class)
+  void restoredKeylessTableWithAVirtualColumnAcceptsDelete() throws SQLException {
+    restoreKeylessVirtualTable("");
+    try {
+      executeSql(connection, "INSERT INTO events (id) VALUES (1)");
+      assertThat(queryLong(connection, "DELETE FROM events RETURNING id")).isOne();
+    } finally {
+      executeSql(connection, "DROP TABLE events");
+    }
+  }
+
+  /** Creates table {@code events} with the setting of a dump. Skips the test before version 18. */
+  private static void restoreKeylessVirtualTable(String options) throws SQLException {
+    assumeTrue(connection.getMetaData().getDatabaseMajorVersion() >= 18);
+    executeSql(
+        connection,
+        "SET check_function_bodies = off",
+        "CREATE TABLE events (id int NOT NULL, amount int, doubled int GENERATED ALWAYS AS (2 * amount) VIRTUAL) "
+            + options,
+        "RESET check_function_bodies");
+  }
+
+  /**
+   * pg_restore starts the indexes of one table in name order, and the primary key waits for a
+   * running CREATE INDEX, so {@code by_seller} always precedes {@code sales_pkey}.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-parallel-restore-omits-global-index.md",
+      withExceptions = GlobalIndexRefusedException.class)
+  void parallelRestoreKeepsAGlobalIndex(@TempDir Path directory) throws Exception {
+    String dumpFile = directory.resolve("shop.dump").toString();
+    executeSql(
+        connection,
+        "CREATE SCHEMA shop",
+        "CREATE TABLE shop.sales (id bigserial PRIMARY KEY, buyer int NOT NULL, seller int NOT NULL) WITH (shard_key = 'buyer')",
+        "CREATE INDEX by_seller ON shop.sales (seller, id) WITH (global = true)");
+    try {
+      runProgram("pg_dump", "", "--format=custom", "--schema=shop", "--file=" + dumpFile);
+      executeSql(connection, "DROP SCHEMA shop CASCADE");
+
+      runProgram("pg_restore", "", "--jobs=2", dumpFile);
+
+      assertThat(runProgram("pg_dump", "", "--schema=shop")).containsPattern("by_seller.*global");
+    } catch (IOException e) {
+      if (String.valueOf(e.getMessage()).contains("this index cannot be global")) {
+        throw new GlobalIndexRefusedException(e);
+      }
+      throw e;
+    } finally {
+      executeSql(connection, "DROP SCHEMA IF EXISTS shop CASCADE");
+    }
+  }
+
+  private static final class GlobalIndexRefusedException extends Exception {
+    private static final long serialVersionUID = 1L;
+
+    GlobalIndexRefusedException(IOException cause) {
+      super(cause);
     }
   }
 
