@@ -41,7 +41,7 @@ class InferredTypeTest {
     executeSql(
         connection,
         "CREATE TABLE inferred (id int PRIMARY KEY, code int) WITH (shard_key = 'id')",
-        "CREATE TABLE inferred_other (id int)");
+        "CREATE TABLE inferred_other (id int) WITH (shard_key = 'id')");
     assertThat(runScript(PARSE + EXECUTE + DESCRIBE_QUERY + "DELETE FROM inferred")).isEmpty();
   }
 
@@ -68,10 +68,19 @@ class InferredTypeTest {
       strings = {
         PARSE + EXECUTE,
         PARSE + "Sync\n" + EXECUTE,
-        "Parse - INSERT INTO inferred_other VALUES (1)\nBind - -\nExecute -\n" + PARSE + EXECUTE
+        "Parse - INSERT INTO inferred_other VALUES (%s)\nBind - -\nExecute -\n" + PARSE + EXECUTE
       })
   void waitingStatementGetsTheNewTypes(String script) throws SQLException {
-    assertThat(runBesideAlter(script)).isEmpty();
+    // A statement that waits for DDL gets 40001 if its transaction has already written its shard.
+    // Other classes move buckets, so the key of the earlier write is looked up.
+    executeSql(connection, "INSERT INTO inferred_other SELECT generate_series(1, 100)");
+    String keyOnOtherShard =
+        cluster
+            .queryShards("SELECT min(id) FROM inferred_other HAVING min(id) > 1")
+            .getFirst()
+            .getFirst();
+
+    assertThat(runBesideAlter(script.replace("%s", keyOnOtherShard))).isEmpty();
 
     assertThat(queryCodes()).containsExactly("007");
   }
