@@ -489,12 +489,8 @@ class ImportSafetyTest {
     runImport("cutover");
     executeSql(
         target, "REVOKE DELETE ON drafts FROM demoted", "GRANT INSERT ON reviews TO demoted");
-    String config = Files.readString(cluster.getConfigFile());
-    String changedConfig =
-        config.replaceFirst("(?s)(demoted.*?access: \")application", "$1read_only");
-    assertThat(changedConfig).isNotEqualTo(config);
 
-    restartAgent(changedConfig);
+    changeAccess("demoted", AccessLevel.READ_ONLY);
     // This shard replays the import's GRANT statements after the demotion.
     cluster.runCommand("shard", "add");
     try (Connection demoted = openUserConnection("demoted")) {
@@ -508,7 +504,7 @@ class ImportSafetyTest {
       executeSql(demoted, "TABLE drafts", "INSERT INTO reviews SELECT generate_series(1, 20)");
     }
 
-    restartAgent(config);
+    changeAccess("demoted", AccessLevel.APPLICATION);
     try (Connection promoted = openUserConnection("demoted")) {
       executeSql(promoted, "INSERT INTO drafts SELECT generate_series(1, 20)");
       for (int id = 1; id <= 20; id++) {
@@ -518,8 +514,12 @@ class ImportSafetyTest {
     cluster.runCommand("shard", "remove", "shard-2");
   }
 
-  private static void restartAgent(String config) throws IOException {
-    Files.writeString(cluster.getConfigFile(), config);
+  private static void changeAccess(String userName, AccessLevel access) throws IOException {
+    String config = Files.readString(cluster.getConfigFile());
+    String changedConfig =
+        config.replaceFirst("(?s)(" + userName + ".*?access: \")\\w+", "$1" + access);
+    assertThat(changedConfig).isNotEqualTo(config);
+    Files.writeString(cluster.getConfigFile(), changedConfig);
     cluster.stopNode("agent-0");
     cluster.startNode("agent-0");
     cluster.waitUntilReady();
@@ -588,6 +588,25 @@ class ImportSafetyTest {
       assertThat(queryLong(shop, "SELECT count(*) FROM batches")).isOne();
       assertThat(queryLong(shop, "SELECT nextval('batch_ids')")).isEqualTo(51);
     }
+  }
+
+  /** An abort runs the statements in that table as the migration user. */
+  @Test
+  void onlyTheImportCanUseItsStepTable() throws Exception {
+    executeSql(source, "CREATE TABLE coupons (id int PRIMARY KEY); INSERT INTO coupons VALUES (1)");
+    executeSql(target, "ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO shop");
+    try {
+      runImport("start");
+    } finally {
+      executeSql(target, "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM shop");
+    }
+
+    for (String name : List.of("shop", "stranger")) {
+      try (Connection connection = openUserConnection(name)) {
+        assertSqlState("42501", connection, "UPDATE import_progress.steps SET value = ''");
+      }
+    }
+    runImport("abort");
   }
 
   /** The source has no TLS. */
