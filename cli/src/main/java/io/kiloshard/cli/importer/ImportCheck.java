@@ -152,6 +152,11 @@ public final class ImportCheck {
       problems.add("connect to the source as the owner of table " + table.name());
       return;
     }
+    if (table.name().toString().equals(TargetCluster.STEP_TABLE)) {
+      problems.add(
+          "rename or skip table %s; the import records its progress under that name"
+              .formatted(table.name()));
+    }
     if (!table.hasIdentity()) {
       problems.add(
           "run ALTER TABLE %s REPLICA IDENTITY FULL on the source, or give it a primary key"

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** Drops the objects that an import has created, and nothing that depends on them. */
 final class ImportedObjects {
-  private static final String DEPENDENT_OBJECTS_STILL_EXIST = "2BP01";
+  static final String DEPENDENT_OBJECTS_STILL_EXIST = "2BP01";
   private static final String DROP_TABLE = "DROP TABLE IF EXISTS ";
   private static final Pattern DROP_STATEMENT = Pattern.compile("DROP (.+?) IF EXISTS ([^(;]+).*");
 

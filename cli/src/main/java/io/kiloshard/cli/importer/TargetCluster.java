@@ -12,6 +12,7 @@ import io.kiloshard.sql.ddl.DdlStatement;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The cluster's proxies, and the record of the import's completed steps. Thread-safe. */
 final class TargetCluster {
   private static final String STATE_SCHEMA = "import_progress";
-  private static final String STEP_TABLE = STATE_SCHEMA + ".steps";
+  static final String STEP_TABLE = STATE_SCHEMA + ".steps";
   private static final String TRANSIENT_SQL_STATES = "(08|40|53|57)...|55P03";
   private static final int MAX_TRY_COUNT = 30;
   private static final long RETRY_DELAY_MILLIS = 1000;
@@ -182,7 +183,7 @@ final class TargetCluster {
       throws SQLException {
     executeScript(
         owner,
-        "CREATE SCHEMA %s; CREATE TABLE %s (name text PRIMARY KEY, value text NOT NULL DEFAULT '')"
+        "CREATE SCHEMA IF NOT EXISTS %s; CREATE TABLE %s (name text PRIMARY KEY, value text NOT NULL DEFAULT '')"
             .formatted(STATE_SCHEMA, STEP_TABLE));
     restrictStepTable(owner);
     for (Map.Entry<String, String> entry : initialValues.entrySet()) {
@@ -209,7 +210,17 @@ final class TargetCluster {
             .formatted(STEP_TABLE, grantees, STATE_SCHEMA, ClusterConfig.IMPORT_USER_NAME));
   }
 
+  /** Keeps the schema if it has other objects, since the source can have one of the same name. */
   static void dropStepTable(Connection owner) throws SQLException {
-    executeScript(owner, "DROP SCHEMA IF EXISTS " + STATE_SCHEMA + " CASCADE");
+    executeScript(owner, "DROP TABLE IF EXISTS " + STEP_TABLE);
+    Savepoint savepoint = owner.setSavepoint();
+    try {
+      executeScript(owner, "DROP SCHEMA IF EXISTS " + STATE_SCHEMA);
+    } catch (SQLException e) {
+      if (!ImportedObjects.DEPENDENT_OBJECTS_STILL_EXIST.equals(e.getSQLState())) {
+        throw e;
+      }
+      owner.rollback(savepoint);
+    }
   }
 }

@@ -150,6 +150,34 @@ class ImportSafetyTest {
   }
 
   @Test
+  void cutoverKeepsASourceSchemaWithTheNameOfTheStepSchema() throws Exception {
+    executeSql(
+        source,
+        "CREATE SCHEMA import_progress",
+        "CREATE TABLE import_progress.jobs (id int PRIMARY KEY)",
+        "INSERT INTO import_progress.jobs VALUES (1)");
+
+    runImport("start");
+    runImport("cutover");
+
+    assertThat(queryRows(target, "TABLE import_progress.jobs")).containsExactly(List.of("1"));
+    assertSqlState("42P01", target, "TABLE import_progress.steps");
+  }
+
+  @Test
+  void checkNamesASourceTableWithTheNameOfTheStepTable() throws Exception {
+    executeSql(
+        source,
+        "CREATE SCHEMA import_progress",
+        "CREATE TABLE import_progress.steps (id int PRIMARY KEY)");
+
+    CommandResult check = tryImport("check");
+
+    assertThat(check.exitCode()).isOne();
+    assertThat(check.toString()).contains("rename or skip table import_progress.steps");
+  }
+
+  @Test
   void continuesTheSequenceOfAGlobalIdColumn() throws Exception {
     executeSql(
         source,
