@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -67,6 +68,12 @@ public final class SessionDefaults {
     Queries.queryColumn(
             connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
         .forEach(defaults::remove);
+    // An entry that this major version lacks would give a warning at each login.
+    Map<String, String> executionDefaults = SessionParameters.selectExecutionDefaults(config);
+    executionDefaults
+        .keySet()
+        .retainAll(Queries.queryColumn(connection, String.class, "SELECT name FROM pg_settings"));
+    defaults.putAll(executionDefaults);
     // The routing of a function assumes that no name means both a variable and a column.
     defaults.put(SessionParameters.VARIABLE_CONFLICT, "error");
     var replacedNames = new ArrayList<>(defaults.keySet());

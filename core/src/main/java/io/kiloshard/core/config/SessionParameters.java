@@ -65,11 +65,36 @@ public final class SessionParameters {
           Map.entry("xmlbinary", "base64"),
           Map.entry("xmloption", "content"));
 
+  /**
+   * PostgreSQL's defaults of the parameters that can omit rows, skip checks or fail a statement.
+   * Unlike {@link #UNIFORM_DEFAULTS}, a rolling restart can change them, and some major versions
+   * lack some of them.
+   */
+  private static final Map<String, String> EXECUTION_DEFAULTS =
+      Map.of(
+          "backslash_quote", "safe_encoding",
+          "check_function_bodies", "on",
+          "client_min_messages", "notice",
+          "default_transaction_deferrable", "off",
+          "exit_on_error", "off",
+          "gin_fuzzy_search_limit", "0",
+          "lock_timeout", "0",
+          "restrict_nonsystem_relation_kind", "",
+          "session_replication_role", "origin",
+          "transaction_timeout", "0");
+
   private SessionParameters() {}
 
   /** Returns the session defaults of every shard, with the configuration's overrides. */
   public static Map<String, String> selectUniformDefaults(ClusterConfig config) {
     var defaults = new TreeMap<>(UNIFORM_DEFAULTS);
+    selectForShards(config).forEach(defaults::replace);
+    return defaults;
+  }
+
+  /** Returns {@link #EXECUTION_DEFAULTS}, with the overrides of {@code config}. */
+  public static Map<String, String> selectExecutionDefaults(ClusterConfig config) {
+    var defaults = new TreeMap<>(EXECUTION_DEFAULTS);
     selectForShards(config).forEach(defaults::replace);
     return defaults;
   }

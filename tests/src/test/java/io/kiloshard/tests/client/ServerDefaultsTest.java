@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -39,6 +40,7 @@ class ServerDefaultsTest {
             .withProxies(1)
             .withPostgresParameter("Default_Transaction_Isolation", "repeatable read")
             .withPostgresParameter("statement_timeout", "1min")
+            .withPostgresParameter("lock_timeout", "1h")
             .withPostgresParameter("client_min_messages", "error")
             .withPostgresParameter("search_path", "public, shop")
             .withPostgresParameter("shop.currency", "EUR")
@@ -144,6 +146,29 @@ class ServerDefaultsTest {
       } finally {
         executeSql(
             shard, "ALTER SYSTEM RESET plpgsql.variable_conflict", "SELECT pg_reload_conf()");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "backslash_quote, off, safe_encoding",
+    "check_function_bodies, off, on",
+    "client_min_messages, error, notice",
+    "exit_on_error, on, off",
+    "gin_fuzzy_search_limit, 1, 0",
+    "lock_timeout, 1ms, 1h",
+    "session_replication_role, replica, origin"
+  })
+  void serverCannotChangeADefaultThatAffectsResults(
+      String name, String serverValue, String expectedValue) throws Exception {
+    try (Connection shard = cluster.openShardConnection("shard-0")) {
+      // This precedes the configuration file, and needs no reload.
+      executeSql(shard, "ALTER ROLE ALL SET %s = '%s'".formatted(name, serverValue));
+      try (Connection later = cluster.openShardConnection("shard-0")) {
+        assertThat(queryString(later, "SHOW " + name)).isEqualTo(expectedValue);
+      } finally {
+        executeSql(shard, "ALTER ROLE ALL RESET " + name);
       }
     }
   }

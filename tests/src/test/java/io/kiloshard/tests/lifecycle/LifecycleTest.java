@@ -157,7 +157,10 @@ class LifecycleTest {
   @Test
   void attachesOperatorsServerOnlyIfSuitable() throws Exception {
     try (TestPostgres postgres =
-        TestPostgres.start("max_prepared_transactions = 0", "intervalstyle = iso_8601")) {
+        TestPostgres.start(
+            "max_prepared_transactions = 0",
+            "intervalstyle = iso_8601",
+            "gin_fuzzy_search_limit = 1")) {
       String[] command = {
         "shard", "add", "--attach", postgres.getUrl(), "--name=shard-2", "--agent=agent-0"
       };
@@ -187,6 +190,14 @@ class LifecycleTest {
             "INSERT INTO spans SELECT generate_series(1, 50)");
         assertThat(Sql.queryRows(connection, "SELECT interval '1 day'::text FROM spans"))
             .containsOnly(List.of("1 day"));
+        executeSql(
+            connection,
+            "CREATE TABLE posts (id int, tags int[]) WITH (shard_key = 'id')",
+            "CREATE INDEX ON posts USING gin (tags) WITH (fastupdate = off)",
+            "INSERT INTO posts SELECT generate_series(1, 900), '{1}'",
+            "SET enable_seqscan = off");
+        assertThat(Sql.queryLong(connection, "SELECT count(*) FROM posts WHERE tags @> '{1}'"))
+            .isEqualTo(900);
       }
       assertThat(cluster.runCommand("shard", "add", "--no-rebalance"))
           .isEqualToIgnoringNewLines("shard-3");
