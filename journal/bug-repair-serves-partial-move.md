@@ -8,6 +8,9 @@
 
 **Fix.** The agent refuses the disk while such a bucket has rows, and prints the statements that delete them.
 
+That check first failed on a disk that commit 593509b0 had refused, as another model tester found (`accept_data_loss_of_unmigrated_partial_move`). A stale disk is never activated, so it was not migrated and lacked the role `kiloshard_mover`.
+The agent now migrates a stale disk with such buckets before the check. The disk stays stale until the check passes.
+
 **Test.** `OldDiskAfterMoveTest.repairRefusesTheIncompleteCopyOfAMove`.
 
 **Costs.** A copy that was complete is refused too, since the disk does not record that. Deleting the rows automatically would destroy what can be their only copy.

@@ -4,6 +4,8 @@ import io.kiloshard.agent.move.OwnershipStore;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.agent.schema.SchemaMigrator;
+import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -116,6 +118,12 @@ final class AssignedShards implements AutoCloseable {
     var database = new ShardDatabase(context.getConfig(), shard.getPrimaryNode());
     try (Connection connection = database.openConnection();
         Connection autocommitConnection = database.openConnection()) {
+      // refuseIncompleteRows needs the mover's role, which a stale disk of an older format lacks.
+      if (ShardSchema.isStale(connection)
+          && OwnershipStore.hasIncompleteBuckets(connection, table)) {
+        SchemaMigrator.migrateSchema(connection);
+        ShardRoles.synchronizeRoles(connection, context.getConfig());
+      }
       connection.setAutoCommit(false);
       ShardSchema.acceptDataLoss(connection, shard);
       // Until the commit below, no agent serves the disk and no other acceptance proceeds.

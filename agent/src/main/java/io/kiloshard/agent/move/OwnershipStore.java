@@ -41,6 +41,11 @@ public final class OwnershipStore {
     writeRecord(connection, readRecord(connection).adoptMoves(table));
   }
 
+  public static boolean hasIncompleteBuckets(Connection connection, RoutingTable routingTable)
+      throws SQLException {
+    return !readRecord(connection).findIncompleteBuckets(routingTable).isEmpty();
+  }
+
   /**
    * Throws if {@link #adoptMoves} would serve rows of an unfinished import or deletion. They can be
    * a part of a transaction, but also the only copy, so the operator deletes them.

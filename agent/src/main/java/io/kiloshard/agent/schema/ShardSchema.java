@@ -57,9 +57,13 @@ public final class ShardSchema {
           SqlState.UNAVAILABLE,
           "%s has identity %s instead of %s".formatted(shard.name(), identity, shard.identity()));
     }
-    if (Queries.queryValue(connection, Boolean.class, "SELECT stale FROM kiloshard.shard")) {
+    if (isStale(connection)) {
       throw createStaleError(shard);
     }
+  }
+
+  public static boolean isStale(Connection connection) throws SQLException {
+    return Queries.queryValue(connection, Boolean.class, "SELECT stale FROM kiloshard.shard");
   }
 
   /**

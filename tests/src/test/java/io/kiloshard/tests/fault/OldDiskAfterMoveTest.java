@@ -98,6 +98,16 @@ class OldDiskAfterMoveTest {
 
       assertThat(error).contains("an incomplete copy of the buckets [1023]");
       try (Connection shard = cluster.openShardConnection("shard-0")) {
+        // A disk that commit 593509b0 has marked stale still has version 3 of the schema.
+        Sql.executeSql(
+            shard,
+            "DROP OWNED BY kiloshard_mover; DROP ROLE kiloshard_mover",
+            "DROP TABLE kiloshard.index_builds, kiloshard.round_markers CASCADE",
+            "DROP FUNCTION kiloshard.begin_round, kiloshard.grant_row_access",
+            "UPDATE kiloshard.shard SET format_version = 3");
+        assertThat(cluster.tryCommand("node", "accept-data-loss", "shard-0").errorOutput())
+            .contains("an incomplete copy of the buckets [1023]");
+
         Sql.executeSql(shard, error.substring(error.indexOf("DELETE FROM")));
       }
       cluster.runCommand("node", "accept-data-loss", "shard-0");
