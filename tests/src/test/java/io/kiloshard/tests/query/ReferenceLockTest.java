@@ -136,6 +136,22 @@ class ReferenceLockTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-reference-subquery-locks-table.md",
+      withExceptions = SQLException.class)
+  void skipLockedSkipsTheLockOfAForeignKeyCheckOnAnyCopy() throws SQLException {
+    Sql.executeSql(other, "SET lock_timeout = '1s'");
+    for (int accountId = 1; accountId <= ACCOUNT_COUNT; accountId++) {
+      Sql.executeSql(holder, "BEGIN", "UPDATE accounts SET coupon_id = 1 WHERE id = " + accountId);
+      assertThat(
+              Sql.queryLong(
+                  other, "SELECT id FROM coupons ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"))
+          .isEqualTo(2);
+      Sql.executeSql(holder, "ROLLBACK");
+    }
+  }
+
+  @Test
   void concurrentWorkersTakeEachRowOnce() throws Exception {
     Sql.executeSql(
         holder,
@@ -268,6 +284,36 @@ class ReferenceLockTest {
 
     Sql.executeSql(holder, "UPDATE counted SET discount = NULL", "DELETE FROM counted_discounts");
     assertThat(countDistinctCopies("counted")).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"int, CASCADE", "varchar(9), NO ACTION"})
+  void longDeleteOfASelfReferencingTableIsOneStatementOnEachCopy(String keyType, String action)
+      throws SQLException {
+    Sql.executeSql(
+        holder,
+        "CREATE TABLE nodes (day date DEFAULT '2030-01-02', id %1$s, parent %1$s, PRIMARY KEY (id, day), FOREIGN KEY (parent, day) REFERENCES nodes ON DELETE %2$s) WITH (reference = true)"
+            .formatted(keyType, action),
+        "CREATE INDEX ON nodes (parent, day)",
+        "INSERT INTO nodes (id, parent) VALUES ('0', NULL), ('1', NULL)",
+        "INSERT INTO nodes (id, parent) SELECT n, 1 FROM generate_series(2, 16000) n",
+        "ANALYZE nodes");
+    try {
+      assertThat(Sql.executeUpdate(holder, "DELETE FROM nodes WHERE id::int > 0"))
+          .isEqualTo(16_000);
+      assertThat(Sql.queryLong(holder, "SELECT count(*) FROM accounts, nodes"))
+          .isEqualTo(ACCOUNT_COUNT);
+    } finally {
+      Sql.executeSql(holder, "DROP TABLE nodes");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-long-reference-delete-fails.md",
+      withExceptions = SQLException.class)
+  void longDeleteByACharacterKeyIsOneStatementOnEachCopy() throws SQLException {
+    longDeleteOfASelfReferencingTableIsOneStatementOnEachCopy("char(9)", "CASCADE");
   }
 
   /** Deleting a row of {@code name}_discounts sets a price in {@code name} to {@code priceSql}. */
