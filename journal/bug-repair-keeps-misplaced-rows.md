@@ -23,3 +23,7 @@ the values of each new routing ID. That costs two reads of the schema for each r
 It is now skipped only for a table that may merely be renamed, or whose shard key may be, since its foreign rows would fail it. A table that also changed its placement, and looks like such a rename, is still missed.
 The test also showed that the cleaner took a table for dropped once the repair had replayed its rename, and so left its foreign rows. It now waits for the repaired catalog in that case.
 Test: `OldDiskAfterMoveTest.repairChecksThePlacementWhileTheShardHasForeignRows`.
+
+**A key of the same name.** A model tester showed that the check was skipped when the shard key had kept its name but changed from an integer to text (`accept_data_loss_keeps_rows_of_old_key_type`).
+Placements now differ if their hash functions do, or the key's position among the columns, which also covers another column that took its name. That costs a scan after a lost DROP of an earlier column.
+Test: `OldDiskPlacementTest.repairRefusesRowsFromBeforeAnotherKeyOfTheSameName`.

@@ -14,7 +14,6 @@ import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ReplayFallback;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -56,7 +55,9 @@ final class OldRowPlacement {
         continue;
       }
       Table previous =
-          old.findTable(table.name()).filter(found -> hasSamePlacement(found, table)).orElse(null);
+          old.findTable(table.name())
+              .filter(found -> hasSamePlacement(found, table) && hasSameKeyPosition(found, table))
+              .orElse(null);
       // The foreign rows of a renamed table would fail the check, although their deletion follows.
       if (previous == null && !(hasForeignRows && mayBeRenamed(old, current, table))) {
         checks.add(
@@ -155,7 +156,16 @@ final class OldRowPlacement {
   }
 
   private static boolean hasSamePlacement(Table first, Table second) {
-    return first.kind() == second.kind() && Objects.equals(first.shardKey(), second.shardKey());
+    return first.kind() == second.kind()
+        && (!first.isDistributed()
+            || first.formatBucketExpression("t").equals(second.formatBucketExpression("t")));
+  }
+
+  /** A shard key at another position can be another column that has taken its name. */
+  private static boolean hasSameKeyPosition(Table first, Table second) {
+    return !first.isDistributed()
+        || first.columns().indexOf(first.getShardKeyColumn())
+            == second.columns().indexOf(second.getShardKeyColumn());
   }
 
   private static SqlException createError(ShardInfo shard, TableName table, String change) {

@@ -90,6 +90,48 @@ class OldDiskPlacementTest {
     }
   }
 
+  @Test
+  void repairRefusesRowsFromBeforeAnotherKeyOfTheSameName() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      List<String> names = List.of("retyped", "swapped");
+      for (String name : List.of("retyped", "swapped", "widened")) {
+        Sql.executeSql(
+            connection,
+            "CREATE TABLE %s (id int NOT NULL, code int NOT NULL) WITH (shard_key = 'id')"
+                .formatted(name),
+            "INSERT INTO %s SELECT n, -n FROM generate_series(1, 40) n".formatted(name));
+      }
+      OldDisks.restoreDiskAfter(
+          cluster,
+          "shard-0",
+          () ->
+              Sql.executeSql(
+                  connection,
+                  "TRUNCATE retyped, swapped, widened",
+                  "ALTER TABLE retyped SET (shard_key = 'code')",
+                  "ALTER TABLE retyped ALTER id TYPE text",
+                  "ALTER TABLE retyped SET (shard_key = 'id')",
+                  "ALTER TABLE swapped SET (shard_key = 'code')",
+                  "ALTER TABLE swapped RENAME id TO former_id",
+                  "ALTER TABLE swapped RENAME code TO id",
+                  "ALTER TABLE widened SET (shard_key = 'code')",
+                  "ALTER TABLE widened ALTER id TYPE bigint",
+                  "ALTER TABLE widened SET (shard_key = 'id')"));
+
+      for (String name : names) {
+        assertThat(cluster.tryCommand("node", "accept-data-loss", "shard-0").errorOutput())
+            .contains("rows of public." + name + " from before a change of its placement");
+        try (Connection shard = cluster.openShardConnection("shard-0")) {
+          Sql.executeSql(shard, "DELETE FROM " + name);
+        }
+      }
+      cluster.runCommand("node", "accept-data-loss", "shard-0");
+
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM widened")).isPositive();
+    }
+  }
+
   /** Each lost migration copies values with a write, which the repair cannot replay. */
   private static void assertRepairStopsBeforeEachDrop(TestCluster cluster, Connection connection)
       throws Exception {
