@@ -1,4 +1,4 @@
-# A loss of the metadata disks brought back a removed standby
+# A loss of the metadata disks brought back a removed standby (open)
 
 **Found by** a model tester, as a lead.
 
@@ -6,12 +6,11 @@
 
 **Cause.** The leader creates the routing table from its copy, and only added the configured standbys to it.
 
-**Fix.** It reads its configuration file again, and omits the standbys that the file lacks. The configuration from its start could precede an `add-standby`, so an unreadable file omits nothing.
-`remove-standby` accepts a node that only the routing table has.
+**Repair.** `remove-standby` accepts a node that only the routing table has. The runbook has the two commands that end the wait.
 
-**Limits.** The copy's primary always stays, since a file that was not installed on this host must not exclude the only copy of some writes. The shard then waits, and the runbook has the two commands.
-A removed standby whose entry is still in the file returns too, because it looks like an added one.
+**Failed attempt.** The leader omitted the standbys that its configuration file lacked. A model tester showed that the file can be the outdated one: an agent had promoted an added standby while the controllers were down,
+and the leader then omitted the only node with the last writes (`metadata_loss_drops_current_primary`). A copy with a node and a file without it look the same in both cases, so the change was undone. Waiting for a node loses nothing.
 
 **Wrong guess.** Controllers that kept running with the earlier configuration did not bring it back. Running nodes write their own table back.
 
-**Tests.** `LostRoutingTableTest.outdatedCopyRestoresNoRemovedStandby` and `removesAFormerPrimaryThatOnlyAnOutdatedCopyHas`.
+**Tests.** In `LostRoutingTableTest`, `outdatedCopyRestoresNoRemovedStandby` is expected to fail. `removesAFormerPrimaryThatOnlyAnOutdatedCopyHas` shows the repair, and `keepsAStandbyThatTheConfigurationOfTheControllersLacks` the attempt's bug.

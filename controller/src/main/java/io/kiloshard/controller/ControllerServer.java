@@ -139,7 +139,7 @@ public final class ControllerServer implements AutoCloseable {
 
   /** Runs the leader's tasks until this thread is interrupted. */
   private void runAsLeader(String nodeName) throws InterruptedException {
-    RestoredState.createRecords(config, backups.tryReadConfig(), nodeName, state, tableCopy);
+    RestoredState.createRecords(config, nodeName, state, tableCopy);
     var agents = new AgentClient(client);
     var lifecycle = new ShardLifecycle(config, state, agents, client);
     var scheduler = new MoveScheduler(config, state, agents, loadMonitor);

@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -127,20 +126,17 @@ public final class BackupService {
    * edited must not stop the restore points.
    */
   private synchronized ClusterConfig readLatestConfig() {
-    latestConfig = Objects.requireNonNullElse(tryReadConfig(), latestConfig);
-    return latestConfig;
-  }
-
-  /** Returns null if the configuration file is unreadable, invalid or another cluster's. */
-  public @Nullable ClusterConfig tryReadConfig() {
     try {
       ClusterConfig stored = ConfigFile.readConfig(configFile);
-      return stored.secret().equals(config.secret()) ? stored : null;
+      if (stored.secret().equals(config.secret())) {
+        latestConfig = stored;
+      }
     } catch (IOException | ConfigException e) {
       LOG.warn(
-          "The earlier configuration stays in use, since {} is unreadable or invalid", configFile);
-      return null;
+          "The archive keeps the earlier configuration, since {} is unreadable or invalid",
+          configFile);
     }
+    return latestConfig;
   }
 
   /** The message of a FileSystemException is often only the path. */

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The first routing table and move plan of a restored cluster, in each controller's directory. */
 public final class RestoredState {
@@ -47,21 +46,16 @@ public final class RestoredState {
   /**
    * Creates the records unless ZooKeeper has them: from {@code tableCopy} after a loss of its data,
    * and otherwise for a new or restored cluster.
-   *
-   * @param latestConfig the current configuration file, or null if it is unreadable
    */
   public static void createRecords(
       ClusterConfig config,
-      @Nullable ClusterConfig latestConfig,
       String nodeName,
       ClusterState state,
       RecordCopy<RoutingTable> tableCopy) {
     Optional<RoutingTable> saved = tableCopy.readValue();
     if (saved.isPresent() || !exists(config, nodeName) || state.getCachedTable().isPresent()) {
-      RoutingTable table =
-          addConfiguredNodes(config, saved.orElseGet(config::createInitialRoutingTable));
       state.createRecords(
-          latestConfig == null ? table : removeUnconfiguredStandbys(latestConfig, table),
+          addConfiguredNodes(config, saved.orElseGet(config::createInitialRoutingTable)),
           MovePlan.EMPTY);
       return;
     }
@@ -92,29 +86,6 @@ public final class RestoredState {
       for (NodeConfig node : config.getShardNodes(initial.name())) {
         if (initial.nodes().stream().noneMatch(known -> known.name().equals(node.name()))) {
           shard = shard.withNode(config.createShardNode(node));
-        }
-      }
-      table = table.withShard(shard);
-    }
-    return table;
-  }
-
-  /**
-   * An outdated copy can list a removed standby, for which the election would wait. The last known
-   * primary stays, since it can have the only copy of some writes.
-   */
-  private static RoutingTable removeUnconfiguredStandbys(
-      ClusterConfig config, RoutingTable initialTable) {
-    RoutingTable table = initialTable;
-    for (ShardInfo initial : table.shards()) {
-      List<String> configuredNames =
-          config.getShardNodes(initial.name()).stream().map(NodeConfig::name).toList();
-      ShardInfo shard = initial;
-      for (ShardNode node : initial.nodes()) {
-        if (!configuredNames.isEmpty()
-            && !configuredNames.contains(node.name())
-            && !node.name().equals(initial.primary())) {
-          shard = shard.withoutNode(node.name());
         }
       }
       table = table.withShard(shard);

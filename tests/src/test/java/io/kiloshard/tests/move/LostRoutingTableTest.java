@@ -9,6 +9,7 @@ import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
@@ -21,8 +22,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostRoutingTableTest {
+  private static final class RemovedStandbyException extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+
   @Test
   void commandsKeepAnAddedShardThatZooKeeperHasLost() throws IOException {
     try (TestCluster cluster =
@@ -102,7 +108,29 @@ class LostRoutingTableTest {
     }
   }
 
+  /** An agent can have promoted the standby after the controllers saved their copies. */
   @Test
+  void keepsAStandbyThatTheConfigurationOfTheControllersLacks() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.builder().withShards(1).withAgents(1).withProxies(1).start()) {
+      String oldConfig = Files.readString(cluster.getConfigFile());
+      cluster.runCommand("shard", "add-standby", "shard-0");
+      for (Path file : listTableFiles(cluster)) {
+        Polling.waitUntil(
+            "the copy has the standby",
+            () -> Files.exists(file) && Files.readString(file).contains("shard-0-standby-0"));
+      }
+      deleteDisks(cluster, Role.METADATA);
+      Files.writeString(cluster.getConfigFile(), oldConfig);
+
+      assertThat(restoreRoutingTable(cluster).shards().getFirst().nodes()).hasSize(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-metadata-loss-restores-removed-standby.md",
+      withExceptions = RemovedStandbyException.class)
   void outdatedCopyRestoresNoRemovedStandby() throws Exception {
     try (TestCluster cluster =
         TestCluster.builder().withShards(1).withAgents(1).withProxies(1).withStandbys(2).start()) {
@@ -112,6 +140,9 @@ class LostRoutingTableTest {
       }
       cluster.runCommand("shard", "remove-standby", "shard-0-standby-0");
       replaceMetadata(cluster, oldTable);
+      if (restoreRoutingTable(cluster).shards().getFirst().nodes().size() == 3) {
+        throw new RemovedStandbyException();
+      }
       cluster.runCommand("up");
 
       assertThat(cluster.getStatus().at("/shards/0/nodes")).hasSize(2);
@@ -151,6 +182,21 @@ class LostRoutingTableTest {
       cluster.runCommand("shard", "remove-standby", standbyName);
 
       assertThat(cluster.getStatus().at("/shards/0/nodes")).hasSize(1);
+    }
+  }
+
+  /** Starts only ZooKeeper and the controllers, and returns the table that the leader creates. */
+  private static RoutingTable restoreRoutingTable(TestCluster cluster) throws IOException {
+    for (Role role : List.of(Role.METADATA, Role.CONTROLLER)) {
+      for (NodeConfig node : cluster.getConfig().getNodes(role)) {
+        cluster.startNode(node.name());
+      }
+    }
+    try (MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
+      Polling.waitUntil(
+          "the routing table exists",
+          () -> store.isConnected() && store.readRoutingTable().isPresent());
+      return store.readRoutingTable().orElseThrow();
     }
   }
 
