@@ -300,16 +300,23 @@ class DataLossRepairTest {
           "INSERT INTO items SELECT generate_series(1, 10)",
           "BEGIN",
           "ALTER TABLE items ADD price int DEFAULT 7");
-      // The decision row waits for this lock, after the other shard has prepared.
-      Sql.executeSql(decisionShard, "BEGIN", "LOCK kiloshard.decisions IN SHARE MODE");
-      var commit = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(connection, "COMMIT"));
-      Polling.waitUntil(
-          "shard-1 has prepared",
-          () -> !cluster.queryShards("SELECT FROM pg_prepared_xacts").isEmpty());
-      cluster.pauseNode("shard-1");
-      Sql.executeSql(decisionShard, "COMMIT");
-      Path oldDisk = OldDisks.copyDisk(cluster, "shard-1", ".old");
-      commit.join();
+      Path oldDisk;
+      try (Connection preparedShard = cluster.openShardConnection("shard-1")) {
+        // The hosts' load selects the commit protocol. In both, a decision row on one of the shards
+        // precedes COMMIT PREPARED on shard-1.
+        for (Connection shard : List.of(decisionShard, preparedShard)) {
+          Sql.executeSql(shard, "BEGIN", "LOCK kiloshard.decisions IN SHARE MODE");
+        }
+        var commit = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(connection, "COMMIT"));
+        Polling.waitUntil(
+            "shard-1 has prepared",
+            () -> !Sql.queryRows(preparedShard, "SELECT FROM pg_prepared_xacts").isEmpty());
+        cluster.pauseNode("shard-1");
+        Sql.executeSql(decisionShard, "COMMIT");
+        oldDisk = OldDisks.copyDisk(cluster, "shard-1", ".old");
+        Sql.executeSql(preparedShard, "COMMIT");
+        commit.join();
+      }
       Polling.waitUntil(
           "the change is committed",
           () -> Sql.executeUpdate(connection, "UPDATE items SET price = price") == 10);
