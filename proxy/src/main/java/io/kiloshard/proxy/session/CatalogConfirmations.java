@@ -5,38 +5,47 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks whether a session's statements were parsed under the current catalog. The plan cache
- * answers a Parse without a shard, so only a later execution under the same catalog proves that.
+ * answers a Parse without a shard, so only a later execution shows which catalog was current.
  */
 final class CatalogConfirmations {
-  /** Shared by the statements that were parsed under {@link #catalog} since the last execution. */
-  static final class Confirmation {
-    final Catalog catalog;
-    boolean isConfirmed;
+  /** Shared by the statements that wait for the same execution. */
+  final class Confirmation {
+    private @Nullable Catalog executedCatalog;
+    private @Nullable Confirmation successor;
 
-    Confirmation(Catalog catalog) {
-      this.catalog = catalog;
+    /** Returns the catalog of that execution, or null before it. */
+    @Nullable Catalog findExecutedCatalog() {
+      return successor == null ? executedCatalog : successor.findExecutedCatalog();
+    }
+
+    /**
+     * Returns the confirmation for a statement that has been bound. In PostgreSQL, the earlier
+     * statements of a pipeline would have run before its Parse, so they must not confirm it.
+     */
+    Confirmation suspendForBind() {
+      return findExecutedCatalog() == null ? suspended : this;
     }
   }
 
-  private @Nullable Confirmation pending;
+  private Confirmation pending = new Confirmation();
+  private Confirmation suspended = new Confirmation();
   private @Nullable ClientStatement describedStatement;
 
-  @SuppressWarnings("ReferenceEquality") // A plan is valid for one instance of the catalog.
-  Confirmation requestConfirmation(Catalog catalog) {
-    if (pending == null || pending.catalog != catalog) {
-      pending = new Confirmation(catalog);
-    }
+  Confirmation requestConfirmation() {
     return pending;
   }
 
   /** Must be called when the shards have run a statement that was planned for {@code catalog}. */
-  @SuppressWarnings("ReferenceEquality")
   void confirmCatalog(Catalog catalog) {
     describedStatement = null;
-    if (pending != null) {
-      pending.isConfirmed = pending.catalog == catalog;
-      pending = null;
-    }
+    pending.executedCatalog = catalog;
+    pending = new Confirmation();
+  }
+
+  /** Lets the next execution confirm the statements of a pipeline that has failed. */
+  void recordFailure() {
+    suspended.successor = pending;
+    suspended = new Confirmation();
   }
 
   void setDescribedStatement(@Nullable ClientStatement statement) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -28,6 +29,9 @@ import io.kiloshard.proxy.session.KnownOids.DefinitionUse;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.copy.CopyOptions;
+import io.kiloshard.sql.copy.CopyParser;
+import io.kiloshard.sql.copy.CopyStatement;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import io.kiloshard.sql.syntax.Parser;
 import java.util.Arrays;
@@ -54,6 +58,9 @@ public final class ClientStatement {
   private static final Set<String> TYPE_RESOLUTION_ERRORS =
       Set.of("42P18", "42P08", "42804", "42883", "42725", "42809");
 
+  /** The result of {@code format_type} for an OID that no type has. */
+  private static final String DROPPED_TYPE_NAME = "???";
+
   private final StatementText text;
   private final int[] declaredTypes;
   private @Nullable PreparedQuery plan;
@@ -71,6 +78,20 @@ public final class ClientStatement {
 
   /** Tells whether the inferred parameter types are current. Null after the first execution. */
   private @Nullable Confirmation confirmation;
+
+  /** The catalog and the search path under which the parameter types were inferred. */
+  private @Nullable Catalog parsedCatalog;
+
+  private String parsedSearchPath = "";
+
+  /** The types for which the client encodes its values. A later plan can have other ones. */
+  private int[] clientTypes = {};
+
+  /** Whether {@link #clientTypes} can have been outdated already at the Parse. */
+  private boolean hasOutdatedClientTypes;
+
+  /** The user-defined {@link #clientTypes} that only a cast gives the plan, by parameter index. */
+  private Map<Integer, String> clientTypeNames = Map.of();
 
   /** Whether the client has received the inferred parameter types, or encoded a value for one. */
   private boolean hasExposedParameterTypes;
@@ -100,6 +121,10 @@ public final class ClientStatement {
   }
 
   public int[] getParameterTypes() {
+    return clientTypes;
+  }
+
+  private int[] getPlannedTypes() {
     return requireNonNull(plan).getDescription().parameterTypes();
   }
 
@@ -144,9 +169,8 @@ public final class ClientStatement {
 
   /** Must be called for each Bind. */
   void recordBind() {
-    if (confirmation != null && !confirmation.isConfirmed) {
-      // In PostgreSQL, the earlier statements of a pipeline would have run before this Parse.
-      confirmation = new Confirmation(confirmation.catalog);
+    if (confirmation != null) {
+      confirmation = confirmation.suspendForBind();
     }
   }
 
@@ -158,9 +182,21 @@ public final class ClientStatement {
   /** Tests whether the plan can have been outdated already when the statement was parsed. */
   @SuppressWarnings("ReferenceEquality") // A plan is valid for one instance of the catalog.
   private boolean mayHaveParsedStaleCatalog(Session session) {
-    return confirmation != null
-        && !confirmation.isConfirmed
-        && confirmation.catalog != session.getGateway().getPlanningCatalog();
+    Catalog catalog = session.getGateway().getPlanningCatalog();
+    if (confirmation == null || parsedCatalog == catalog) {
+      return false;
+    }
+    Catalog executedCatalog = confirmation.findExecutedCatalog();
+    // Under another search path, new types need not be the result of a schema change.
+    return executedCatalog == null && parsedSearchPath.equals(getSearchPathSetting(session))
+        || TypeChanges.mayAffectStatement(
+            text.sql(),
+            requireNonNull(parsedCatalog),
+            requireNonNullElse(executedCatalog, catalog));
+  }
+
+  private static String getSearchPathSetting(Session session) {
+    return session.getSettingValues().getValue("search_path");
   }
 
   public boolean returnsRows() {
@@ -252,17 +288,90 @@ public final class ClientStatement {
                     ? checkDescribedColumns(session)
                         .thenCompose(_ -> runAttempt(session, parameters))
                     : runAttempt(session, parameters))
-        .thenApply(
-            result -> {
-              recordExecution(session);
-              return result;
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                recordExecution(session);
+              } else {
+                session.getConfirmations().recordFailure();
+              }
             });
   }
 
   private CompletableFuture<Result> runAttempt(Session session, Parameters parameters) {
-    return plan != null && isPlanCurrent(session)
+    return plan != null && isPlanCurrent(session) && !hasRetypedBinaryValue(parameters)
         ? executePlan(plan, session, parameters)
-        : refreshPlan(session).thenCompose(newPlan -> executePlan(newPlan, session, parameters));
+        : (isPlanCurrent(session) ? completedFuture(plan) : refreshPlan(session))
+            .thenCompose(_ -> restoreClientTypes(session, parameters))
+            .thenCompose(newPlan -> executePlan(newPlan, session, parameters));
+  }
+
+  private boolean hasRetypedBinaryValue(Parameters parameters) {
+    return !Arrays.equals(clientTypes, getPlannedTypes())
+        && listRetypedBinaryIndexes(parameters).length > 0;
+  }
+
+  /** Lists the binary values that the plan would decode as another type than the client's. */
+  private int[] listRetypedBinaryIndexes(Parameters parameters) {
+    int[] plannedTypes = getPlannedTypes();
+    return IntStream.range(0, parameters.values().length)
+        .filter(
+            index ->
+                parameters.values()[index] != null
+                    && parameters.getFormat(index) == Parameters.BINARY_FORMAT
+                    && !TypeChanges.keepsBinaryFormat(clientTypes[index], plannedTypes[index]))
+        .toArray();
+  }
+
+  /**
+   * Returns a plan that decodes each binary value as the client's type. A shard infers a
+   * user-defined type anew for each plan, unless the parameter has a cast.
+   */
+  private CompletableFuture<PreparedQuery> restoreClientTypes(
+      Session session, Parameters parameters) {
+    int[] indexes = listRetypedBinaryIndexes(parameters);
+    if (indexes.length == 0) {
+      return completedFuture(requireNonNull(plan));
+    }
+    int[] types = getPlannedTypes().clone();
+    int[] restoredTypes = new int[types.length];
+    for (int index : indexes) {
+      if (hasOutdatedClientTypes
+          && isInferred(index)
+          && !TypeChanges.keepsBinaryValue(clientTypes[index], types[index])) {
+        throw createChangedParameterError(index);
+      }
+      types[index] = clientTypes[index];
+      restoredTypes[index] = clientTypes[index];
+    }
+    checkParameterOids(session);
+    Catalog catalog = requireNonNull(plannedCatalog);
+    return UserTypeNames.queryNames(session, restoredTypes)
+        .thenCompose(
+            names -> {
+              if (names.containsValue(DROPPED_TYPE_NAME)) {
+                throw createChangedParameterError(indexes[0]);
+              }
+              var typeNames = new HashMap<>(clientTypeNames);
+              typeNames.putAll(names);
+              clientTypeNames = typeNames;
+              return createPlan(session, types);
+            })
+        .handle(
+            (newPlan, failure) -> {
+              if (failure != null) {
+                SqlException error = SqlException.from(failure);
+                throw TYPE_RESOLUTION_ERRORS.contains(error.getSqlState())
+                    ? createChangedParameterError(indexes[0])
+                    : error;
+              }
+              checkResultType(newPlan.getDescription());
+              installPlan(session, catalog, newPlan);
+              if (hasRetypedBinaryValue(parameters)) {
+                throw createChangedParameterError(listRetypedBinaryIndexes(parameters)[0]);
+              }
+              return newPlan;
+            });
   }
 
   /**
@@ -273,10 +382,17 @@ public final class ClientStatement {
     ClientStatement described = session.getConfirmations().getDescribedStatement();
     if (described == null
         || !described.mayHaveParsedStaleCatalog(session)
-        || !text.sql().toLowerCase(Locale.ROOT).contains("binary")) {
+        || !isBinaryCopyIntoTableOf(described.text)) {
       return CompletableFuture.allOf();
     }
-    return Futures.callSafely(() -> described.refreshPlan(session))
+    var current = new ClientStatement(described.text, described.declaredTypes);
+    return Futures.callSafely(() -> current.refreshPlan(session))
+        .thenAccept(
+            newPlan -> {
+              if (!haveSameBinaryRows(described.pinDescription(), newPlan.getDescription())) {
+                throw createCachedPlanError();
+              }
+            })
         .handle(
             (_, failure) -> {
               SqlException error = failure == null ? null : SqlException.from(failure);
@@ -291,12 +407,32 @@ public final class ClientStatement {
             });
   }
 
+  private boolean isBinaryCopyIntoTableOf(StatementText query) {
+    CopyStatement copy = CopyParser.parseCopy(text.sql());
+    return copy.isInput()
+        && copy.options().format() == CopyOptions.Format.BINARY
+        && SqlText.containsName(query.sql().toLowerCase(Locale.ROOT), copy.tableName().getLast());
+  }
+
+  private static boolean haveSameBinaryRows(Description before, Description after) {
+    List<ColumnType> oldColumns = listColumnTypes(before);
+    List<ColumnType> newColumns = listColumnTypes(after);
+    return oldColumns.size() == newColumns.size()
+        && IntStream.range(0, oldColumns.size())
+            .allMatch(
+                index ->
+                    oldColumns.get(index).name().equals(newColumns.get(index).name())
+                        && TypeChanges.keepsBinaryFormat(
+                            oldColumns.get(index).typeOid(), newColumns.get(index).typeOid()));
+  }
+
   /** See {@link Operator#routeStatement}. */
   CompletableFuture<Optional<RoutedStatement>> routeStatement(
       Session session, Parameters parameters) {
     return plan != null
             && isPlanCurrent(session)
             && !looksUpOids
+            && !hasRetypedBinaryValue(parameters)
             && session.getKnownOids().isUnaffected()
         ? plan.routeStatement(session, parameters)
         : Operator.NOT_ROUTED;
@@ -364,11 +500,11 @@ public final class ClientStatement {
     Catalog catalog = session.getGateway().getPlanningCatalog();
     // As in PostgreSQL, the parameters keep the types that were current at Parse.
     boolean infersTypes = plan == null || mayHaveParsedStaleCatalog(session);
-    int[] parameterTypes = infersTypes ? declaredTypes : getParameterTypes();
+    int[] parameterTypes = infersTypes ? declaredTypes : getPlannedTypes();
+    clientTypeNames = Map.of();
     checkParameterOids(session);
     // Planning resolves the declared OIDs, and would report an outdated one as an unknown type.
-    boolean declaresOids = Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined);
-    if (declaresOids) {
+    if (declaresOids()) {
       session.getKnownOids().recordLookup();
     }
     return createPlan(session, parameterTypes)
@@ -377,19 +513,31 @@ public final class ClientStatement {
               Description description = newPlan.getDescription();
               checkResultType(description);
               if (infersTypes) {
-                checkParameterTypes(description.parameterTypes());
-                confirmation = session.getConfirmations().requestConfirmation(catalog);
+                updateClientTypes(description.parameterTypes());
+                confirmation = session.getConfirmations().requestConfirmation();
+                parsedCatalog = catalog;
+                parsedSearchPath = getSearchPathSetting(session);
               }
-              looksUpOids =
-                  declaresOids || text.mayLookUpTypes() || KnownOids.returnsOids(description);
-              hasUserDefinedType = description.hasUserDefinedType();
-              recordOids(session);
-              plan = newPlan;
-              definitionUse = null;
-              plannedCatalog = catalog;
-              plannedSearchPath = session.getSearchPath();
+              installPlan(session, catalog, newPlan);
               return newPlan;
             });
+  }
+
+  private boolean declaresOids() {
+    return Arrays.stream(declaredTypes).anyMatch(TypeOids::isUserDefined);
+  }
+
+  private void installPlan(Session session, Catalog catalog, PreparedQuery newPlan) {
+    Description description = newPlan.getDescription();
+    looksUpOids = declaresOids() || text.mayLookUpTypes() || KnownOids.returnsOids(description);
+    hasUserDefinedType =
+        description.hasUserDefinedType()
+            || Arrays.stream(clientTypes).anyMatch(TypeOids::isUserDefined);
+    recordOids(session);
+    plan = newPlan;
+    definitionUse = null;
+    plannedCatalog = catalog;
+    plannedSearchPath = session.getSearchPath();
   }
 
   // Catalogs that two transactions staged may be equal although their schemas differ.
@@ -441,7 +589,9 @@ public final class ClientStatement {
   }
 
   private CompletableFuture<PreparedQuery> planQuery(Session session, int[] parameterTypes) {
-    String sql = ParameterCasts.addCasts(SettingCalls.supplyValues(session, text), castTypeNames);
+    var typeNames = new HashMap<>(castTypeNames);
+    typeNames.putAll(clientTypeNames);
+    String sql = ParameterCasts.addCasts(SettingCalls.supplyValues(session, text), typeNames);
     QueryEngine engine = session.getServices().queryEngine();
     return UnusedParameterQuery.planQuery(
         session,
@@ -529,19 +679,31 @@ public final class ClientStatement {
     }
   }
 
-  /** Shards infer a user-defined type by themselves, whose OID changes with the home shard. */
-  private void checkParameterTypes(int[] newTypes) {
-    int[] oldTypes = hasExposedParameterTypes ? getParameterTypes() : newTypes;
-    for (int index = 0; index < newTypes.length; index++) {
-      if (oldTypes[index] != newTypes[index]
-          && !(TypeOids.isUserDefined(oldTypes[index])
-              && TypeOids.isUserDefined(newTypes[index]))) {
-        throw createCachedPlanError()
-            .withField(
-                'D', "A schema change has altered the type of parameter $" + (index + 1) + '.')
-            .withHint("Prepare the statement again.");
+  /** Adopts {@code inferredTypes}, unless the client already encodes for the earlier ones. */
+  private void updateClientTypes(int[] inferredTypes) {
+    if (!hasExposedParameterTypes) {
+      clientTypes = inferredTypes.clone();
+      for (int index = 0; index < Math.min(declaredTypes.length, clientTypes.length); index++) {
+        if (TypeOids.isUserDefined(declaredTypes[index])) {
+          clientTypes[index] = declaredTypes[index];
+        }
+      }
+      return;
+    }
+    for (int index = 0; index < inferredTypes.length; index++) {
+      if (isInferred(index) && clientTypes[index] != inferredTypes[index]) {
+        if (!TypeChanges.keepsTextValue(clientTypes[index], inferredTypes[index])) {
+          throw createChangedParameterError(index);
+        }
+        hasOutdatedClientTypes = true;
       }
     }
+  }
+
+  private static SqlException createChangedParameterError(int index) {
+    return createCachedPlanError()
+        .withField('D', "A schema change has altered the type of parameter $" + (index + 1) + '.')
+        .withHint("Prepare the statement again.");
   }
 
   /** Drivers recognize this error by its routine field, and then prepare the statement again. */

@@ -124,12 +124,13 @@ final class StatementCommands {
           "EXECUTE of a prepared EXECUTE is not supported", "Execute the inner statement.");
     }
     Description description = statement.pinDescription();
-    if (command.arguments().size() != description.parameterTypes().length) {
+    int[] parameterTypes = statement.getParameterTypes();
+    if (command.arguments().size() != parameterTypes.length) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
           "wrong number of parameters for prepared statement \"" + command.name() + '"');
     }
-    short[] formats = selectExactFormats(description.parameterTypes());
+    short[] formats = selectExactFormats(parameterTypes);
     return statement
         .loadParameterTypeNames(session)
         .thenApply(
@@ -140,7 +141,7 @@ final class StatementCommands {
                             formatArgument(
                                 command.arguments().get(index),
                                 typeNames.get(index),
-                                description.parameterTypes()[index],
+                                parameterTypes[index],
                                 TextFormatCheck.printsExactly(session.getSettings())))
                     .toList())
         .thenCompose(casts -> ExpressionList.prepare(session, casts, NO_TYPES))

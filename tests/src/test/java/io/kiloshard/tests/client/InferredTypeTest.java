@@ -3,16 +3,19 @@ package io.kiloshard.tests.client;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -20,6 +23,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class InferredTypeTest {
   private static final String PARSE = "Parse s INSERT INTO inferred VALUES ($1, $2)\n";
   private static final String EXECUTE = "Bind - s 1 007\nExecute -\nSync\n";
+  private static final String DESCRIBE = PARSE + "DescribeStatement s\nSync\n";
+
+  /** Binds the text 2, and the binary integer 100. */
+  private static final String EXECUTE_BINARY =
+      "Hex B 00 7300 0002 0000 0001 0002 00000001 32 00000004 00000064 0000\nExecute -\nSync\n";
+
   private static final String ALTER = "ALTER TABLE inferred ALTER code TYPE text";
   private static final String DESCRIBE_QUERY =
       "Parse q SELECT id, code FROM inferred LIMIT 1\nDescribeStatement q\nSync\n";
@@ -48,7 +57,11 @@ class InferredTypeTest {
   @AfterEach
   void dropTables() throws SQLException {
     try (var _ = connection) {
-      executeSql(connection, "ROLLBACK", "DROP TABLE inferred, inferred_other");
+      executeSql(
+          connection,
+          "ROLLBACK",
+          "DROP TABLE inferred, inferred_other",
+          "DROP SCHEMA IF EXISTS inferred_types CASCADE");
     }
   }
 
@@ -162,6 +175,171 @@ class InferredTypeTest {
     assertThat(queryCodes()).containsExactly("007");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"real", "inferred_types.ratio"})
+  void binaryValueKeepsItsDomain(String newType) throws SQLException {
+    createDomainColumn();
+    String pipeline =
+        EXECUTE_BINARY.replace(" 32 ", " 33 ").replace("Sync\n", "")
+            + EXECUTE_BINARY.replace(" 32 ", " 34 ");
+
+    assertThat(
+            runScript(
+                DESCRIBE
+                    + EXECUTE_BINARY
+                    + formatAlter(newType)
+                    + EXECUTE
+                    + pipeline
+                    + "CREATE TABLE inferred_types.unrelated (id int)\n"
+                    + EXECUTE_BINARY.replace(" 32 ", " 35 ")))
+        .isEmpty();
+
+    assertThat(queryCodes()).containsExactlyInAnyOrder("7", "100", "100", "100", "100");
+  }
+
+  @Test
+  void binaryValueHasItsDeclaredDomain() throws SQLException {
+    createDomainColumn();
+    executeSql(connection, formatAlter("inferred_types.ratio"));
+    long typeOid =
+        Long.parseLong(
+            queryRows(connection, "SELECT 'inferred_types.amount'::regtype::oid")
+                .getFirst()
+                .getFirst());
+    String sql = HexFormat.of().formatHex("INSERT INTO inferred VALUES ($1, $2)".getBytes(UTF_8));
+
+    assertThat(
+            runScript(
+                "Hex P 7300 %s00 0002 00000017 %08x\n".formatted(sql, typeOid) + EXECUTE_BINARY))
+        .isEmpty();
+
+    assertThat(queryCodes()).containsExactly("100");
+  }
+
+  @Test
+  void binaryValueOfADroppedDomainIsRefused() throws SQLException {
+    createDomainColumn();
+
+    assertThat(
+            runScript(
+                DESCRIBE
+                    + formatAlter("real")
+                    + "DROP DOMAIN inferred_types.amount\n"
+                    + EXECUTE_BINARY
+                    + EXECUTE))
+        .containsExactly("E ERROR 0A000");
+
+    assertThat(queryCodes()).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "int, bigint, true, 100",
+    "int, smallint, true, 100",
+    "varchar(9), text, false, 007",
+    "int, numeric, false, 7"
+  })
+  void describedStatementOutlastsALosslessChange(
+      String oldType, String newType, boolean isBinary, String expected) throws SQLException {
+    executeSql(connection, formatAlter(oldType));
+
+    assertThat(runAroundChange(DESCRIBE, formatAlter(newType), isBinary ? EXECUTE_BINARY : EXECUTE))
+        .isEmpty();
+
+    assertThat(queryCodes()).containsExactly(expected);
+  }
+
+  @Test
+  void describedStatementReadsTextAsTheNewType() throws SQLException {
+    executeSql(connection, "ALTER TABLE inferred ALTER code TYPE date USING NULL");
+
+    assertThat(
+            runAroundChange(
+                DESCRIBE, formatAlter("timestamp"), EXECUTE.replace("007", "2024-01-02T03:04")))
+        .isEmpty();
+
+    assertThat(queryCodes()).containsExactly("2024-01-02 03:04:00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"real", "inferred_types.ratio"})
+  void binaryValueOfAnOutdatedTypeIsRefused(String newType) throws SQLException {
+    createDomainColumn();
+    if (newType.equals("real")) {
+      executeSql(connection, formatAlter("int"));
+    }
+
+    assertThat(runAroundChange(DESCRIBE, formatAlter(newType), EXECUTE_BINARY))
+        .containsExactly("E ERROR 0A000");
+
+    assertThat(queryCodes()).isEmpty();
+  }
+
+  @Test
+  void statementKeepsItsTypesAfterAFailedExecution() throws SQLException {
+    assertThat(
+            runScript(
+                DESCRIBE
+                    + EXECUTE.replace("007", "invalid")
+                    + "SELECT * FROM inferred\n"
+                    + formatAlter("text")
+                    + EXECUTE))
+        .containsExactly("E ERROR 22P02");
+
+    assertThat(queryCodes()).containsExactly("7");
+  }
+
+  @Test
+  void statementKeepsItsTypesAfterAnUnrelatedChange() throws SQLException {
+    assertThat(
+            runAroundChange(
+                DESCRIBE,
+                "ALTER TABLE inferred_other ADD note text",
+                "SELECT * FROM inferred\n" + formatAlter("text") + EXECUTE))
+        .isEmpty();
+
+    assertThat(queryCodes()).containsExactly("7");
+  }
+
+  @Test
+  void statementKeepsItsTypesUnderAnotherSearchPath() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE SCHEMA inferred_types",
+        "CREATE TABLE inferred_types.inferred (id int, code text)");
+
+    assertThat(
+            runAroundChange(
+                DESCRIBE + "SET search_path = inferred_types",
+                "ALTER TABLE inferred_other ADD note text",
+                EXECUTE))
+        .isEmpty();
+
+    assertThat(queryRows(connection, "SELECT code FROM inferred_types.inferred"))
+        .containsExactly(List.of("7"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COPY inferred TO STDOUT (FORMAT binary)",
+        "COPY inferred FROM STDIN (NULL 'binary')\nCopyDone",
+        "COPY inferred_other FROM STDIN (FORMAT binary)\n"
+            + "Hex d 5047434f50590aff0d0a00 00000000 00000000 ffff\nCopyDone"
+      })
+  void otherCopyIgnoresAnOutdatedDescription(String copy) throws SQLException {
+    assertThat(runAroundChange(DESCRIBE_QUERY, ALTER, copy)).isEmpty();
+  }
+
+  @Test
+  void binaryCopyOutlastsAChangeFromVarcharToText() throws SQLException {
+    executeSql(connection, formatAlter("varchar(9)"));
+
+    assertThat(runAroundChange(DESCRIBE_QUERY, ALTER, COPY)).isEmpty();
+
+    assertThat(queryCodes()).containsExactly("AAAA");
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-parse-uses-outdated-types.md",
@@ -170,6 +348,31 @@ class InferredTypeTest {
     runBesideAlter(PARSE + "Sync\nINSERT INTO inferred_other VALUES (1)\n" + EXECUTE);
 
     assertThat(queryCodes()).containsExactly("007");
+  }
+
+  private void createDomainColumn() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE SCHEMA inferred_types",
+        "CREATE DOMAIN inferred_types.amount AS int",
+        "CREATE DOMAIN inferred_types.ratio AS real",
+        formatAlter("inferred_types.amount"));
+  }
+
+  private static String formatAlter(String newType) {
+    return "ALTER TABLE inferred ALTER code TYPE " + newType + '\n';
+  }
+
+  /** Returns the errors of a session that is idle while another one runs {@code change}. */
+  private List<String> runAroundChange(String before, String change, String after)
+      throws SQLException {
+    try (var client = new WireClient(cluster.getUrls().getFirst())) {
+      client.sendBytes(MessageScript.encodeScript(before + "\nSET application_name = described"));
+      waitUntil("the statements have run", () -> client.hasReceivedText("described"));
+      executeSql(connection, change);
+      client.sendBytes(MessageScript.encodeScript(after + "\nTerminate"));
+      return readErrors(client);
+    }
   }
 
   private List<String> queryCodes() throws SQLException {

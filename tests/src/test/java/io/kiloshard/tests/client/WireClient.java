@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
@@ -66,6 +67,12 @@ final class WireClient implements AutoCloseable {
 
   void sendBytes(ByteBuf bytes) {
     session.channel().writeAndFlush(bytes.copy()).awaitUninterruptibly();
+  }
+
+  boolean hasReceivedText(String text) {
+    return CompletableFuture.supplyAsync(
+            () -> received.toString(ISO_8859_1).contains(text), session.channel().eventLoop())
+        .join();
   }
 
   /** Waits until the server closes the connection, and returns one line for each reply. */

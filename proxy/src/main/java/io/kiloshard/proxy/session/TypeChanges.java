@@ -1,0 +1,95 @@
+package io.kiloshard.proxy.session;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Tells which schema changes affect the values that a client has encoded for a statement. */
+final class TypeChanges {
+  private static final Set<Integer> STRING_TYPES = Set.of(TypeOids.TEXT, TypeOids.VARCHAR);
+
+  /** A driver encodes the same value for each type of a set, or rejects it as out of range. */
+  private static final List<Set<Integer>> EXACT_FAMILIES =
+      List.of(
+          STRING_TYPES,
+          Set.of(TypeOids.TEXT_ARRAY, TypeOids.VARCHAR_ARRAY),
+          Set.of(TypeOids.INT2, TypeOids.INT4, TypeOids.INT8),
+          Set.of(TypeOids.INT2_ARRAY, TypeOids.INT4_ARRAY, TypeOids.INT8_ARRAY));
+
+  /** A driver sends the same text for each type of a set, whereas a binary value can lose data. */
+  private static final List<Set<Integer>> TEXT_FAMILIES =
+      List.of(
+          Set.of(
+              TypeOids.INT2,
+              TypeOids.INT4,
+              TypeOids.INT8,
+              TypeOids.NUMERIC,
+              TypeOids.FLOAT4,
+              TypeOids.FLOAT8),
+          Set.of(TypeOids.DATE, TypeOids.TIMESTAMP, TypeOids.TIMESTAMPTZ));
+
+  private TypeChanges() {}
+
+  /** Tests whether a binary value of {@code oldOid} is also that value of {@code newOid}. */
+  static boolean keepsBinaryFormat(int oldOid, int newOid) {
+    return oldOid == newOid || STRING_TYPES.contains(oldOid) && STRING_TYPES.contains(newOid);
+  }
+
+  /** Tests whether encoding a value for {@code oldOid} loses nothing that {@code newOid} holds. */
+  static boolean keepsBinaryValue(int oldOid, int newOid) {
+    return oldOid == newOid || shareFamily(EXACT_FAMILIES, oldOid, newOid);
+  }
+
+  /** Tests whether text that was encoded for {@code oldOid} may be read as {@code newOid}. */
+  static boolean keepsTextValue(int oldOid, int newOid) {
+    return keepsBinaryValue(oldOid, newOid)
+        || shareFamily(TEXT_FAMILIES, oldOid, newOid)
+        || TypeOids.isUserDefined(oldOid) && TypeOids.isUserDefined(newOid);
+  }
+
+  private static boolean shareFamily(List<Set<Integer>> families, int oldOid, int newOid) {
+    return families.stream().anyMatch(family -> family.contains(oldOid) && family.contains(newOid));
+  }
+
+  /** Tests whether {@code sql} can have other types under {@code after} than {@code before}. */
+  @SuppressWarnings("ReferenceEquality") // Two staged catalogs can be equal.
+  static boolean mayAffectStatement(String sql, Catalog before, Catalog after) {
+    if (before == after) {
+      return false;
+    }
+    String text = sql.toLowerCase(Locale.ROOT);
+    return mayUseViewOrRoutine(text, before)
+        || mayUseViewOrRoutine(text, after)
+        || !listColumnsByTable(text, before).equals(listColumnsByTable(text, after));
+  }
+
+  /** The catalog does not have their types. */
+  private static boolean mayUseViewOrRoutine(String text, Catalog catalog) {
+    return Stream.concat(
+            catalog.views().stream().map(view -> view.name().name()),
+            catalog.routines().stream().map(routine -> routine.name()))
+        .anyMatch(name -> SqlText.containsName(text, name));
+  }
+
+  private record NamedType(String columnName, String typeName) {}
+
+  private static Map<TableName, List<NamedType>> listColumnsByTable(String text, Catalog catalog) {
+    return catalog.tables().stream()
+        .filter(table -> SqlText.containsName(text, table.name().name()))
+        .collect(
+            Collectors.toMap(
+                Table::name,
+                table ->
+                    table.columns().stream()
+                        .map(column -> new NamedType(column.name(), column.typeName()))
+                        .toList()));
+  }
+}
