@@ -15,6 +15,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.ddl.CatalogReloader;
 import io.kiloshard.proxy.engine.Operator;
@@ -24,6 +25,7 @@ import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.RoutedStatement;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.session.CatalogConfirmations.Confirmation;
 import io.kiloshard.proxy.session.KnownOids.DefinitionUse;
 import io.kiloshard.proxy.transport.Futures;
@@ -47,6 +49,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
@@ -131,30 +134,89 @@ public final class ClientStatement {
   /** Must be called when the client asks for the statement's description. */
   public void recordDescribe(Session session) {
     hasExposedParameterTypes = true;
-    session.getConfirmations().setDescribedStatement(text.isQuery() ? this : null);
+    if (text.isQuery() && !text.mayLookUpTypes()) {
+      session.getConfirmations().setDescribedStatement(this);
+    }
   }
 
   /** Must be called when the current plan has been executed. */
   void recordExecution(Session session) {
     confirmation = null;
-    if (!text.runsInProxy()) {
-      session.getConfirmations().confirmCatalog(requireNonNull(plannedCatalog));
+    // Drivers look up the types of a description before they encode values for it.
+    if (!text.runsInProxy() && !text.mayLookUpTypes()) {
+      session.getConfirmations().confirmCatalog(session, text, requireNonNull(plannedCatalog));
     }
   }
 
+  /** Tests whether {@code completed} would confirm types that an uncommitted change can alter. */
+  boolean needsShardCheck(Confirmation completed, StatementText executed, Catalog catalog) {
+    return confirmation != null
+        && confirmation.isSameAs(completed)
+        && hasInferredType()
+        && !TypeChanges.namesSameRelations(executed.sql(), text.sql(), catalog);
+  }
+
+  void postponeConfirmation(Session session) {
+    confirmation = session.getConfirmations().requestConfirmation(true);
+  }
+
+  /** Makes the inferred types final if a shard infers them without a lock wait. Never fails. */
+  @SuppressWarnings("ReferenceEquality")
+  CompletableFuture<?> checkTypesOnShard(Session session) {
+    PreparedQuery checkedPlan = plan;
+    ShardGateway background =
+        session.getGateway().createBackgroundGateway().withSettings(Map.of("lock_timeout", "1"));
+    return Futures.callSafely(() -> describeOnShard(session, background))
+        .handle(
+            (description, failure) -> {
+              if (plan != checkedPlan || confirmation == null) {
+                return false;
+              }
+              if (failure == null
+                  ? hasSameInferredTypes(description)
+                  : isStatementError(SqlException.from(failure))) {
+                confirmation = null;
+              } else if (failure == null) {
+                confirmation = session.getConfirmations().createUnreachableConfirmation();
+              }
+              return true;
+            });
+  }
+
+  private boolean hasSameInferredTypes(Description description) {
+    int[] types = getPlannedTypes();
+    return IntStream.range(0, types.length)
+        .allMatch(
+            index -> !isInferred(index) || types[index] == description.parameterTypes()[index]);
+  }
+
+  /** Tests for an error that a repetition of the description would get again. */
+  private static boolean isStatementError(SqlException error) {
+    return !(error instanceof StaleCatalogException)
+        && Stream.of("0A", "22", "3F", "42").anyMatch(error.getSqlState()::startsWith);
+  }
+
+  private CompletableFuture<Description> describeOnShard(Session session, ShardGateway gateway) {
+    int[] types = declaredTypes.clone();
+    unusedTypeNames.keySet().forEach(index -> types[index] = TypeOids.TEXT);
+    return gateway.describeStatement(
+        ShardStatement.of(ShardStatement.Access.READ, formatSql(session), types));
+  }
+
   /**
-   * Makes the inferred types final, by asking a shard whether their catalog is current. No client
-   * repeats a PREPARE command after a type has changed.
+   * Makes the inferred types final, by waiting for the locks of the statement's tables and asking a
+   * shard whether the catalog is current. No client repeats a PREPARE command after a type has
+   * changed.
    */
   CompletableFuture<ClientStatement> confirmParameterTypes(Session session) {
-    if (text.runsInProxy()
-        || IntStream.range(0, getParameterTypes().length).noneMatch(this::isInferred)) {
+    if (!hasInferredType()) {
       return completedFuture(this);
     }
     return session
         .runStatement(
             () ->
                 (isPlanCurrent(session) ? completedFuture(plan) : refreshPlan(session))
+                    .thenCompose(_ -> describeOnShard(session, session.getGateway()))
                     .thenCompose(
                         _ ->
                             session
@@ -170,8 +232,12 @@ public final class ClientStatement {
   /** Must be called for each Bind. */
   void recordBind() {
     if (confirmation != null) {
-      confirmation = confirmation.suspendForBind();
+      confirmation = confirmation.suspendForBind(hasInferredType());
     }
+  }
+
+  private boolean hasInferredType() {
+    return !text.runsInProxy() && IntStream.range(0, clientTypes.length).anyMatch(this::isInferred);
   }
 
   private boolean isInferred(int parameterIndex) {
@@ -514,7 +580,7 @@ public final class ClientStatement {
               checkResultType(description);
               if (infersTypes) {
                 updateClientTypes(description.parameterTypes());
-                confirmation = session.getConfirmations().requestConfirmation();
+                confirmation = session.getConfirmations().requestConfirmation(hasInferredType());
                 parsedCatalog = catalog;
                 parsedSearchPath = getSearchPathSetting(session);
               }
@@ -588,10 +654,14 @@ public final class ClientStatement {
             .thenAccept(names -> unusedTypeNames = names);
   }
 
-  private CompletableFuture<PreparedQuery> planQuery(Session session, int[] parameterTypes) {
+  private String formatSql(Session session) {
     var typeNames = new HashMap<>(castTypeNames);
     typeNames.putAll(clientTypeNames);
-    String sql = ParameterCasts.addCasts(SettingCalls.supplyValues(session, text), typeNames);
+    return ParameterCasts.addCasts(SettingCalls.supplyValues(session, text), typeNames);
+  }
+
+  private CompletableFuture<PreparedQuery> planQuery(Session session, int[] parameterTypes) {
+    String sql = formatSql(session);
     QueryEngine engine = session.getServices().queryEngine();
     return UnusedParameterQuery.planQuery(
         session,

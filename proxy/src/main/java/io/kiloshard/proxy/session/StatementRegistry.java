@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -59,6 +60,10 @@ public final class StatementRegistry {
     if (statement != null) {
       sqlCharacterCount -= statement.getText().sql().length();
     }
+  }
+
+  Collection<ClientStatement> listStatements() {
+    return statements.values();
   }
 
   void removeNamedStatements() {

@@ -5,6 +5,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.catalog.View;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,6 +70,17 @@ final class TypeChanges {
     return mayUseViewOrRoutine(text, before)
         || mayUseViewOrRoutine(text, after)
         || !listColumnsByTable(text, before).equals(listColumnsByTable(text, after));
+  }
+
+  /** Tests whether {@code executedSql} names every table and view that {@code sql} names. */
+  static boolean namesSameRelations(String executedSql, String sql, Catalog catalog) {
+    String executedText = executedSql.toLowerCase(Locale.ROOT);
+    String text = sql.toLowerCase(Locale.ROOT);
+    return Stream.concat(
+            catalog.tables().stream().map(Table::name), catalog.views().stream().map(View::name))
+        .map(TableName::name)
+        .allMatch(
+            name -> !SqlText.containsName(text, name) || SqlText.containsName(executedText, name));
   }
 
   /** The catalog does not have their types. */

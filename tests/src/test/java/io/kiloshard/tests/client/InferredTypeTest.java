@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The types that a Parse takes from the plan cache while a column's type changes. */
 class InferredTypeTest {
@@ -341,13 +340,42 @@ class InferredTypeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-parse-uses-outdated-types.md",
-      withExceptions = AssertionError.class)
   void parseWaitsForTheLockOfTheChange() throws SQLException {
     runBesideAlter(PARSE + "Sync\nINSERT INTO inferred_other VALUES (1)\n" + EXECUTE);
 
     assertThat(queryCodes()).containsExactly("007");
+  }
+
+  @Test
+  void prepareCommandWaitsForTheLockOfTheChange() throws SQLException {
+    String script = "PREPARE p AS INSERT INTO inferred VALUES ($1, $2)\nEXECUTE p(1, '007')";
+    assertThat(runScript(script + "\nDELETE FROM inferred")).isEmpty();
+
+    assertThat(runBesideAlter(script)).isEmpty();
+
+    assertThat(queryCodes()).containsExactly("007");
+  }
+
+  @Test
+  void binaryCopyIsRefusedAfterATypeLookup() throws SQLException {
+    String lookup =
+        "Parse t SELECT typname FROM pg_type LIMIT 1\nDescribeStatement t\nBind - t\nExecute -\nSync\n";
+
+    assertThat(runAroundChange(DESCRIBE_QUERY + lookup, formatAlter("real"), COPY))
+        .containsExactly("E ERROR 0A000");
+  }
+
+  /** A shard describes the statement in the background, which the change can overtake. */
+  @Test
+  void statementOnAnotherTableLeadsToFinalTypes() {
+    waitUntil(
+        "the statement keeps its types",
+        () -> {
+          executeSql(connection, "TRUNCATE inferred", formatAlter("int") + "USING NULL");
+          return runAroundChange(DESCRIBE + "SELECT * FROM inferred_other", ALTER, EXECUTE)
+                  .isEmpty()
+              && queryCodes().equals(List.of("7"));
+        });
   }
 
   private void createDomainColumn() throws SQLException {
