@@ -119,7 +119,9 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [ALTER SEQUENCE restarted every move](bug-alter-sequence-restarts-moves.md)
 - [A client could change the claim tables](bug-application-user-truncates-claims.md)
 - [An archive held the live cluster's superuser password and TLS key](bug-archive-holds-live-secrets.md)
+- [An attached server's own settings omitted rows](bug-attached-server-omits-rows.md)
 - [An attached shard kept its old time zone](bug-attached-shard-keeps-old-time-zone.md)
+- [`shard remove` reported a cancellation although the shard was removed](bug-cancel-fails-finished-removal.md)
 - [A cancelled escrow UPDATE reported a division by zero](bug-cancelled-escrow-probe-error.md)
 - [A cancelled escrow UPDATE kept its locks](bug-cancelled-escrow-update.md)
 - [A cancelled move kept its replication slot](bug-cancelled-move-keeps-slot.md)
@@ -139,6 +141,8 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A cursor called its functions, and kept its locks, at other times than PostgreSQL](bug-cursor-calls-function-at-wrong-time.md)
 - [A locking cursor did not wait for escrow reservations](bug-cursor-locks-reserved-row.md)
 - [Cursors had the wrong snapshot, savepoint or settings](bug-cursor-state.md)
+- [Autocommit reads got 40001 just after an agent was killed](bug-cut-read-fails-beside-lost-agent.md)
+- [A cutover dropped an imported schema named `import_progress`](bug-cutover-drops-source-schema.md)
 - [The victim of a deadlock lost its savepoint](bug-deadlock-victim-loses-savepoint.md)
 - [Deadlocks that one PostgreSQL does not have (K25)](bug-deadlocks-without-cycle.md)
 - [Deferred checks ran when other parts were already prepared](bug-deferred-check-inside-commit.md)
@@ -146,11 +150,13 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Tables that a foreign key joins could not be sharded](bug-django-recipe-fails-with-added-foreign-key.md)
 - [ON CONFLICT DO NOTHING locks an existing global key](bug-do-nothing-locks-existing-key.md)
 - [A domain's sequence default made all later DDL fail](bug-domain-default-stops-ddl.md)
+- [A binary value of a domain was decoded as the column's new type](bug-domain-parameter-is-reinterpreted.md)
 - [A restored dump granted more, and replaced sequences by global IDs](bug-dump-restores-other-privileges-and-ids.md)
 - [An election compared WAL positions of different terms](bug-election-ignores-history.md)
 - [An election left a shard down](bug-election-leaves-shard-down.md)
 - [A table that was hash-partitioned by an enum stopped every move](bug-enum-hash-partitions-stop-moves.md)
 - [An escrow change was applied after the transaction's own DDL](bug-escrow-after-own-ddl.md)
+- [An escrow UPDATE hid PostgreSQL's errors](bug-escrow-hides-errors.md)
 - [Some statements neither applied an escrow reservation nor waited for it](bug-escrow-missed-by-indirect-write.md)
 - [A write on several shards of an escrow table stalls commits](bug-escrow-scatter-stalls-commits.md)
 - [A `backup create` that failed on a full disk could not be repeated](bug-failed-backup-blocks-directory.md)
@@ -178,11 +184,13 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [An import could not follow a table with a domain over an enum](bug-import-enum-domain.md)
 - [An import exposed the functions of a private schema](bug-import-exposes-private-function.md)
 - [A failed cutover left the source read-only](bug-import-failed-cutover-blocks-source.md)
+- [`import` and `shard add --attach` ignored a request for TLS](bug-import-ignores-sslmode.md)
 - [An import included a skipped child table](bug-import-includes-skipped-child.md)
 - [An import failed on an index whose function relies on the search path](bug-import-index-search-path.md)
 - [An import lost non-ASCII keys of a LATIN1 source](bug-import-latin1-source.md)
 - [An import accepted an `integer` foreign key to global IDs](bug-import-narrow-foreign-key.md)
 - [An import did not mention the source's settings](bug-import-omits-settings.md)
+- [An import omitted the privileges of TRUNCATE and `setval`](bug-import-omits-truncate-privilege.md)
 - [An import failed on rows that had outlived a constraint](bug-import-rejects-outlived-rows.md)
 - [An import called the overloads of the source's clients](bug-import-resolves-client-names.md)
 - [A sequence started again at 1 after an import](bug-import-shared-sequence-restarts.md)
@@ -190,9 +198,10 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Skipping a table also dropped other objects of that name](bug-import-skips-namesakes.md)
 - [`import start` was refused after `import abort`](bug-import-start-fails-after-abort.md)
 - [A repeated `import start` copied rows twice](bug-import-start-repeated-copies-rows-twice.md)
+- [An application user could change what `import abort` runs](bug-import-steps-writable.md)
 - [Changes to a wide table stopped an import for good](bug-import-stuck-after-wide-changes.md)
 - [An exclusion constraint stopped an import for good](bug-import-stuck-on-exclusion-constraint.md)
-- [An imported user still writes after its access is lowered (open)](bug-imported-grant-outlasts-demotion.md)
+- [An imported user still wrote after its access was lowered](bug-imported-grant-outlasts-demotion.md)
 - [A failed CREATE INDEX CONCURRENTLY left a hidden index](bug-index-build-beside-join.md)
 - [After an agent's restart, a write to a partition was invisible through its parent](bug-inherited-partition-write.md)
 - [An INSERT or COPY showed its parts](bug-insert-in-parts.md)
@@ -202,19 +211,24 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A join delayed reference writes by 5 s](bug-join-delays-reference-writes.md)
 - [A change of members failed a running write](bug-join-fails-running-write.md)
 - [A joining shard got another schema, or none](bug-join-replays-another-schema.md)
+- [A row took a global key that its statement freed too late](bug-keys-freed-too-late.md)
 - [A killed restore could not be repeated](bug-killed-restore-keeps-claims.md)
 - [One large message made other sessions' statements fail](bug-large-message-refuses-others.md)
 - [A statement saw a later commit and missed an earlier one (K3)](bug-later-commit-seen-alone.md)
 - [The later of two INSERTs of a global key can win (K13)](bug-later-insert-wins.md)
 - [Statements that PostgreSQL rejects succeeded](bug-lenient-statements.md)
+- [Workers with LIMIT 2 FOR UPDATE stall each other](bug-limited-lock-queue-deadlocks.md)
+- [LIMIT … FOR UPDATE returned a row that no snapshot gives](bug-limited-lock-returns-replaced-row.md)
 - [LIMIT … FOR UPDATE skipped a row whose key changed](bug-limited-lock-skips-row.md)
 - [Another local account could take an agent's socket (K18)](bug-local-socket-of-another-user.md)
 - [`locale set` left a global index stale, and changed xml values](bug-locale-set-changes-answers.md)
 - [`locale set` ran users' functions as the superuser (K17)](bug-locale-set-runs-functions-as-superuser.md)
+- [A long DELETE of a self-referencing reference table failed](bug-long-reference-delete-fails.md)
 - [A REPEATABLE READ lookup missed the transaction's own row](bug-lookup-misses-own-row.md)
 - [A lost standby stopped its shard while no controller ran](bug-lost-standby-without-controller.md)
 - [A query of 13 or more tables got `40001` beside one writer](bug-many-tables-exhaust-attempts.md)
 - [After `shard remove`, a loss of the metadata disks stopped the cluster for good](bug-metadata-loss-after-removal.md)
+- [A loss of the metadata disks brought back a removed standby (open)](bug-metadata-loss-restores-removed-standby.md)
 - [A move's checksums had two gaps (K16)](bug-move-checksum-gaps.md)
 - [A deadlock through a move's backend was never detected](bug-move-hides-deadlock.md)
 - [Users' functions ran as the superuser](bug-move-runs-function-as-superuser.md)
@@ -225,16 +239,21 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Ordinary statements of ORMs were refused](bug-orm-statements-refused.md)
 - [An outer join lost its unmatched rows](bug-outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bug-overload-outlasts-slow-shard.md)
+- [`pg_restore --jobs` omits a global index (open)](bug-parallel-restore-omits-global-index.md)
+- [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bug-parse-uses-outdated-types.md)
 - [A busy agent reported too few CPUs](bug-pinned-agent-reports-few-cpus.md)
 - [A query with several statements reported 25P02 for a valid one](bug-pipeline-reports-wrong-error.md)
 - [A primary had a promotable standby and no read lease](bug-primary-without-lease.md)
 - [`locale set` failed with internal TLS, under root](bug-private-file-owner-race.md)
 - [Pruning deleted the archive of a live shard](bug-prune-deletes-joining-shard.md)
 - [A lock taken under READ ONLY was released before the commit](bug-read-only-lock-released-early.md)
+- [A redirect after a long wait gave `53000`](bug-redirect-after-long-wait.md)
 - [A valid UPDATE got `25P02` beside a cutover](bug-redirected-write-gets-25p02.md)
 - [A reference table's foreign key action changed the rows that a move delivered](bug-reference-action-changes-moved-rows.md)
 - [A trigger made the copies of a reference table differ](bug-reference-copies-diverge-by-trigger.md)
+- [Two kinds of write left the copies of a reference table different](bug-reference-copies-diverge.md)
 - [COPY into a reference table locked the whole table](bug-reference-copy-locks-table.md)
+- [FOR UPDATE in a subquery locked a whole reference table](bug-reference-subquery-locks-table.md)
 - [A reference write got 40001 beside unrelated DDL](bug-reference-write-fails-beside-ddl.md)
 - [A reference write needs a privilege on the whole table](bug-reference-write-needs-table-privilege.md)
 - [A reference write registered too few buckets](bug-reference-write-registers-one-bucket.md)
@@ -247,6 +266,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A removed server kept its WAL for the archive](bug-removed-server-keeps-backup-slot.md)
 - [The repair of an old disk dropped the only copy of its values](bug-repair-drops-copied-values.md)
 - [`accept-data-loss` left rows on the wrong shard](bug-repair-keeps-misplaced-rows.md)
+- [`accept-data-loss` served the incomplete copy of a move](bug-repair-serves-partial-move.md)
 - [REPEATABLE READ could never reuse a global key in a savepoint](bug-repeatable-read-key-reuse-never-commits.md)
 - [Without root, reports starved and restarted their shard (K23)](bug-report-priority-without-root.md)
 - [A rolling restart failed statements on a busy host (T5)](bug-restart-fails-statements.md)
@@ -254,8 +274,10 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A point from before `locale set` did not start](bug-restore-before-locale-set.md)
 - [A restore had the former users and passwords](bug-restore-has-former-users.md)
 - [Hosts could restore different points](bug-restore-hosts-take-different-points.md)
+- [Restore points came from a disk that lacked commits](bug-restore-point-of-refused-disk.md)
 - [A restored cluster took the number of an added ID server](bug-restore-shares-added-id-server.md)
 - [A restore took a stale point after a clock correction](bug-restore-takes-stale-point.md)
+- [A restored cluster does not serve after the loss of all metadata (open)](bug-restored-cluster-needs-its-point.md)
 - [Wide rows and held cursors crashed the proxy](bug-results-exhaust-proxy-memory.md)
 - [Rewriting a statement changed its outcome](bug-rewritten-statement-differs.md)
 - [Running nodes ignored the routing table after a loss of metadata](bug-routing-version-decreases.md)
@@ -264,6 +286,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [ROLLBACK TO undid writes from before its savepoint](bug-savepoint-index-shift.md)
 - [Savepoints and locks differed from PostgreSQL's](bug-savepoint-locks.md)
 - [SKIP LOCKED on several shards skipped a free row, or made its UPDATE wait](bug-scattered-skip-locked.md)
+- [A schema change discards the savepoints of a waiting transaction (open)](bug-schema-change-discards-savepoint.md)
 - [A moving bucket's second copy causes errors](bug-second-copy-causes-errors.md)
 - [A sequence repeated a value after a crash](bug-sequence-value-repeats.md)
 - [Bucket 0 never moved with thousands of sequences](bug-sequences-stop-home-move.md)
@@ -273,8 +296,11 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A shared backend kept another client's state](bug-shared-backend-state.md)
 - [A silent shard held statements forever, or failed reads that did not need it](bug-silent-shard-waits.md)
 - [A trigger that skipped its row ran twice](bug-skipped-insert-runs-trigger-twice.md)
+- [An upsert got 21000 for a row that its trigger skips](bug-skipped-row-gets-21000.md)
 - [A write after a slow read of the same busy table never ended](bug-slow-read-before-write-never-ends.md)
+- [A slow refresh of a busy listing never caught up (part of K21 and K23)](bug-slow-refresh-never-catches-up.md)
 - [Five statements got another outcome than in PostgreSQL](bug-small-client-differences.md)
+- [Five differences from PostgreSQL in the protocol](bug-small-protocol-differences.md)
 - [DDL on one shard missed the rows after its transaction's snapshot](bug-snapshot-ddl-misses-rows.md)
 - [REPEATABLE READ found no row by a global key after another session's DDL](bug-snapshot-precedes-claims.md)
 - [Every event loop waited 3 s for a shard that had long been stopped](bug-snapshot-waits-for-stopped-shard.md)
@@ -308,6 +334,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A subquery in an upsert saw the statement's earlier rows](bug-upsert-subquery-sees-earlier-rows.md)
 - [An upsert during a move updated the outdated copy, and was lost](bug-upsert-updates-outdated-copy.md)
 - [A server's setting could change what a function's names mean](bug-variable-conflict-setting.md)
+- [A table with a virtual column could be neither restored nor imported](bug-virtual-column-cannot-be-restored.md)
 - [Waiting statements blocked moves](bug-waiting-statements-block-moves.md)
 - [A move's warm-up executed writes](bug-warm-up-executes-writes.md)
 - [Tests that were weakened or did not run (T1 to T4)](bug-weakened-tests.md)

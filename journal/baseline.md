@@ -47,3 +47,14 @@ later versions by the closed-loop rate too.
 The closed-loop rate was 2.8 times ShardingSphere-Proxy's 7,327 ops/s. PostgreSQL took 72% of the CPU, nearly
 four times the 110 µs per operation that had been estimated for fully batched statements. So the first
 work had to be on what the shards execute, not on the Java tiers.
+
+## The cost of the fixes
+
+Closed-loop rates against 593509b0, as ratios of the medians of three alternating runs, with 8 shards on shared hosts. The noise exceeds the differences between the rows.
+
+| Commit | `standard` | `checkout` |
+|---|--:|--:|
+| 9e25c857 | 0.77 | 0.64 |
+| 4f7dbd8d | 0.75 | 0.86 |
+| 497909fb | 0.94 | 0.75 |
+| 66306f59 | 0.86 | 0.95 |
