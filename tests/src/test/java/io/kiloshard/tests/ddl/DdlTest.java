@@ -324,6 +324,12 @@ class DdlTest {
           """)
   void concurrentBuildClaimsTheRowsThatChangeDuringItsFill(String heldSql, String expectedOutcome)
       throws Exception {
+    checkConcurrentBuild("(v)", heldSql, expectedOutcome);
+    checkConcurrentBuild("(v) INCLUDE (k)", heldSql, expectedOutcome);
+  }
+
+  private void checkConcurrentBuild(String indexColumns, String heldSql, String expectedOutcome)
+      throws Exception {
     Sql.executeSql(
         first,
         "DROP TABLE IF EXISTS filled",
@@ -339,7 +345,7 @@ class DdlTest {
         Connection holder = cluster.openConnection(0);
         Connection writer = cluster.openConnection(0)) {
       Sql.executeSql(shard, "BEGIN", "LOCK kiloshard.catalog IN EXCLUSIVE MODE");
-      build = startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON filled (v) INCLUDE (k)");
+      build = startStatement("CREATE UNIQUE INDEX CONCURRENTLY ON filled " + indexColumns);
       Polling.waitUntil(
           "the shards have built their indexes",
           () ->

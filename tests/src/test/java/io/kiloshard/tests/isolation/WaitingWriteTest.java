@@ -13,6 +13,7 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -865,6 +866,141 @@ class WaitingWriteTest {
     query.get();
 
     assertThat(priorities.get()).containsExactly("2", "4");
+  }
+
+  /**
+   * Blocker n deletes job n, replaces job 0, and gives job n + 1 the first priority. So job 0 comes
+   * first in no snapshot. FOR KEY SHARE blocks the query, but not the previous blocker's UPDATE.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-limited-lock-returns-replaced-row.md",
+      withExceptions = LaterRowException.class)
+  void limitedLockReturnsNoReplacementAfterRepeatedWaits() throws Exception {
+    // Three suffice, unless validation also rejects an attempt.
+    int blockerCount = 8;
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int PRIMARY KEY, priority int DEFAULT 3) WITH (shard_key = 'id')",
+        "INSERT INTO jobs SELECT generate_series(1, 200)");
+    // The jobs are on one shard, so each blocker has one transaction ID.
+    List<String> ids =
+        cluster
+            .queryShards(
+                "SELECT id FROM %1$s.jobs WHERE EXISTS (SELECT FROM %1$s.jobs WHERE id = 1)"
+                    .formatted(holder.getSchema()))
+            .stream()
+            .map(List::getFirst)
+            .toList();
+    String update = "UPDATE jobs SET priority = %d WHERE id = %s";
+    executeSql(holder, update.formatted(2, ids.get(0)), update.formatted(1, ids.get(1)));
+    var priority = new AtomicLong();
+    var blockers = new ArrayList<Connection>();
+    try {
+      for (String id : ids.subList(1, blockerCount + 1)) {
+        blockers.add(bank.openConnection(0));
+        executeSql(
+            blockers.getLast(),
+            "BEGIN",
+            "SELECT FROM jobs WHERE id = %s FOR KEY SHARE".formatted(id));
+      }
+      Future<?> query =
+          bank.startTask(
+              1,
+              connection ->
+                  priority.set(
+                      queryLong(
+                          connection,
+                          "SELECT priority FROM jobs ORDER BY priority LIMIT 1 FOR UPDATE")));
+      var awaitedTransactionIds = new HashSet<List<String>>();
+      for (int number = 1; number <= blockerCount; number++) {
+        Polling.waitUntil(
+            "the query ends or waits for blocker " + number,
+            () ->
+                query.isDone()
+                    || awaitedTransactionIds.addAll(
+                        cluster.queryShards(
+                            "SELECT transactionid FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted")));
+        executeSql(
+            blockers.get(number - 1),
+            "DELETE FROM jobs WHERE id IN (%s, %s)".formatted(ids.get(0), ids.get(number)),
+            "INSERT INTO jobs VALUES (%s, 2)".formatted(ids.get(0)),
+            update.formatted(1, ids.get(number + 1)),
+            "COMMIT");
+      }
+      query.get();
+    } finally {
+      for (Connection blocker : blockers) {
+        blocker.close();
+      }
+    }
+
+    if (priority.get() == 2) {
+      throw new LaterRowException();
+    }
+  }
+
+  /** A worker that holds the first row needs the second one next, so the two would deadlock. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-limited-lock-queue-deadlocks.md",
+      withExceptions = DeadlockException.class)
+  void limitedLockHoldsNoSecondRowWhileItWaitsForTheFirst() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int PRIMARY KEY, priority int) WITH (shard_key = 'id')",
+        "INSERT INTO jobs VALUES (%d, 1), (%d, 2)".formatted(bank.getKey(1), bank.getKey(0)),
+        "BEGIN",
+        "SELECT FROM jobs WHERE id = %d FOR UPDATE".formatted(bank.getKey(1)));
+    Future<?> deletion =
+        startWaiter(
+            connection ->
+                executeSql(
+                    connection,
+                    "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY priority LIMIT 2 FOR UPDATE)"));
+    boolean isSecondRowLocked = isLocked(holder, "jobs", bank.getKey(0));
+    executeSql(holder, "ROLLBACK");
+    deletion.get();
+
+    if (isSecondRowLocked) {
+      throw new DeadlockException();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-schema-change-discards-savepoint.md",
+      withExceptions = AssertionError.class)
+  void referenceInsertAfterAWriteSucceedsAfterASchemaChange() throws Exception {
+    checkInsertBehindSchemaChange("reference = true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-schema-change-discards-savepoint.md",
+      withExceptions = AssertionError.class)
+  void shardedInsertAfterAWriteSucceedsAfterASchemaChange() throws Exception {
+    checkInsertBehindSchemaChange("shard_key = 'id'");
+  }
+
+  private void checkInsertBehindSchemaChange(String placement) throws Exception {
+    executeSql(holder, "CREATE TABLE codes (id int PRIMARY KEY) WITH (%s)".formatted(placement));
+    try (Connection writer = bank.openConnection(0)) {
+      // With a cached plan, the INSERT waits in its execution instead of its planning.
+      String insert = "INSERT INTO codes (id) VALUES (1)";
+      executeSql(writer, insert, "DELETE FROM codes", "BEGIN", "UPDATE savings SET visits = 1");
+      executeSql(holder, "BEGIN", "ALTER TABLE codes ADD label text DEFAULT 'a'");
+      var outcome =
+          CompletableFuture.supplyAsync(
+              () -> tryExecuteSql(writer, insert), Thread::startVirtualThread);
+      String waiterQuery =
+          "SELECT FROM pg_locks WHERE relation = '%s.codes'::regclass AND NOT granted"
+              .formatted(holder.getSchema());
+      Polling.waitUntil("the INSERT waits", () -> !cluster.queryShards(waiterQuery).isEmpty());
+      executeSql(holder, "COMMIT");
+
+      assertThat(outcome.get()).isNotEqualTo("40001");
+    }
   }
 
   /** The holder moves the first row to the end. A key that can change leads to a later snapshot. */

@@ -109,6 +109,48 @@ class OpenDifferencesTest {
 
   @Test
   @ExpectedToFail(
+      value = "journal/bug-keys-freed-too-late.md",
+      withExceptions = AssertionError.class)
+  void updateRejectsASwapByATrigger() throws SQLException, IOException {
+    checkPairsOfRows(
+        "UPDATE codes SET code = NULL WHERE id IN (%1$d, %2$d)",
+        "CREATE FUNCTION swap_code() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.code := OLD.code + OLD.code % 2 * 2 - 1; RETURN NEW; END'",
+        "CREATE TRIGGER swap_code BEFORE UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION swap_code()");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-keys-freed-too-late.md",
+      withExceptions = AssertionError.class)
+  void updateRejectsAKeyThatAnAfterTriggerFrees() throws SQLException, IOException {
+    checkPairsOfRows(
+        "UPDATE codes SET code = nullif(%2$d, id) WHERE id IN (%1$d, %2$d) AND line = 2",
+        "ALTER TABLE codes ADD line int DEFAULT 1, DROP CONSTRAINT codes_pkey, ADD PRIMARY KEY (id, line)",
+        "INSERT INTO codes SELECT n, NULL, 2 FROM generate_series(1, 40) n",
+        "CREATE FUNCTION delete_holder() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM codes WHERE id = NEW.id AND line = 1; RETURN NULL; END'",
+        "CREATE TRIGGER delete_holder AFTER UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION delete_holder()");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-escrow-hides-errors.md",
+      withExceptions = AssertionError.class)
+  void escrowUpdateReportsTheErrorOfAnIndexExpression() throws SQLException {
+    Connection connection = schema.getClusterConnection();
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int) WITH (shard_key = 'id')",
+        "ALTER TABLE stock ALTER quantity SET (escrow)",
+        "CREATE INDEX ON stock ((100 / quantity))",
+        "INSERT INTO stock VALUES (1, 1)",
+        "COMMIT",
+        "BEGIN");
+
+    Sql.assertSqlState("22012", connection, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "journal/bug-upsert-proposes-other-shard-key.md",
       withExceptions = AssertionError.class)
   void upsertOfSeveralRowsGeneratesColumnsFromTheProposedKeys() throws SQLException, IOException {

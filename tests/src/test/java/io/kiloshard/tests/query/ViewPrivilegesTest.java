@@ -70,6 +70,23 @@ class ViewPrivilegesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-reference-write-needs-table-privilege.md",
+      withExceptions = AssertionError.class)
+  void columnPrivilegesAllowAReferenceUpsertWithAGeneratedKey() throws SQLException {
+    Sql.executeSql(
+        owner,
+        "CREATE TABLE grades (level int, id int GENERATED ALWAYS AS (level + 1) STORED PRIMARY KEY, salary int) WITH (reference = true)",
+        "REVOKE SELECT ON grades FROM kiloshard_application, kiloshard_read_only",
+        "GRANT SELECT (level, id, salary) ON grades TO kiloshard_application");
+    String insert = "INSERT INTO grades (level, salary) VALUES (1, 1)";
+    Sql.executeSql(reader, insert);
+
+    assertThat(Sql.tryExecuteSql(reader, insert + " ON CONFLICT (id) DO UPDATE SET salary = 2"))
+        .isNotEqualTo("42501");
+  }
+
+  @Test
   void actionWithAConstantDefaultNeedsNoPrivilegeOnItsTable() throws SQLException {
     Sql.executeSql(
         owner,
