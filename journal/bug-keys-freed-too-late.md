@@ -25,6 +25,6 @@ If the key is not known beforehand, such a trigger gives `0A000` under [the cond
 
 **Still open.** These commit valid rows too:
 
-- A swap without a value that CASE can wrap: the keys come from `SET (…) = (SELECT …)`, or from a trigger while SET has only constants. `updateRejectsASwapByTheRowOfASubquery` is expected to fail.
+- A swap without a value that CASE can wrap: the keys come from `SET (…) = (SELECT …)`, or from a trigger while SET has only constants. `updateRejectsASwapByTheRowOfASubquery` and `updateRejectsASwapByATrigger` are expected to fail.
 - A cycle beyond the first 100,000 changed keys, with the default size limit.
-- An UPDATE or DO UPDATE whose AFTER trigger deletes the holder, and an INSERT whose trigger does so while a shard key is volatile.
+- An UPDATE or DO UPDATE whose AFTER trigger deletes the holder, and an INSERT whose trigger does so while a shard key is volatile. `updateRejectsAKeyThatAnAfterTriggerFrees` is expected to fail.

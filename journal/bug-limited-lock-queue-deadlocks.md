@@ -17,4 +17,5 @@ Found by a model tester: `queue_load`. It is still open.
 | After a candidate was missing | 19, 13 | Over the timeout | No gain |
 | After the plan had had a deadlock | 22, 18 | Over the timeout | No gain; the reason is unknown |
 
-No deterministic test shows it yet.
+**Test.** `WaitingWriteTest.limitedLockHoldsNoSecondRowWhileItWaitsForTheFirst` is expected to fail. One call locks by ascending shard ID, so it holds the second row on an earlier shard while it waits for the first.
+The first row's holder needs that row next. The test shows this lock order, but not that it is the only cause of the stall.

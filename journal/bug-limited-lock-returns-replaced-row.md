@@ -24,3 +24,4 @@ The length now grows only when all candidates have been tried. No test shows thi
 in eight pairs of 8 s runs on an overloaded host.
 
 **Tests.** `WaitingWriteTest.limitedLockReturnsNoReplacementBehindANewRow` and `limitedLockReturnsNoReplacementThatSortsLater`.
+`limitedLockReturnsNoReplacementAfterRepeatedWaits` shows the third result, and is expected to fail.

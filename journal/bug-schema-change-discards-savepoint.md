@@ -11,7 +11,8 @@ It repeats with a global index, a global unique key, RENAME COLUMN, and ADD COLU
 **Not tried.** The agent could leave the undoing to the proxy's rollback to the savepoint. It would then have to fail the backend's subtransaction, and escrow reservations that have no backend.
 A mistake there would commit a write of an outdated plan, whereas `40001` already asks for a retry of the whole transaction.
 
-**Test.** `SavepointBesideDdlTest`, expected to fail.
+**Tests**, expected to fail. `SavepointBesideDdlTest`. `WaitingWriteTest.referenceInsertAfterAWriteSucceedsAfterASchemaChange` and `shardedInsertAfterAWriteSucceedsAfterASchemaChange`
+show the `40001` of the statement itself, which needs no savepoint.
 
 ## Other leads of these testers
 

@@ -146,7 +146,8 @@ class OpenDifferencesTest {
         "COMMIT",
         "BEGIN");
 
-    Sql.assertSqlState("22012", connection, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1");
+    Sql.assertSqlState(
+        "22012", connection, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1");
   }
 
   @Test
@@ -159,6 +160,24 @@ class OpenDifferencesTest {
         "INSERT INTO shares VALUES (1, 'a')");
     String upsert = "INSERT INTO shares VALUES (0, 'a'), (2, 'b') ON CONFLICT DO NOTHING";
     schema.assertSameOutcome(upsert, connection -> Sql.tryExecuteSql(connection, upsert));
+  }
+
+  /** The setting and the order of statements are those of {@code pg_restore --jobs}. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-parallel-restore-omits-global-index.md",
+      withExceptions = AssertionError.class)
+  void restoreCreatesAGlobalIndexBeforeThePrimaryKey() throws SQLException {
+    Connection connection = schema.getClusterConnection();
+    Sql.executeSql(
+        connection,
+        "SET LOCAL check_function_bodies = off",
+        "CREATE TABLE sales (id int NOT NULL, merchant_id int NOT NULL) WITH (shard_key = 'id')");
+
+    assertThat(
+            Sql.tryExecuteSql(
+                connection, "CREATE INDEX ON sales (merchant_id, id) WITH (global = true)"))
+        .isNotEqualTo("0A000");
   }
 
   @Test
