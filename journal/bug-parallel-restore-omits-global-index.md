@@ -9,4 +9,4 @@
 **Not fixed.** No change was tried. The index could stay pending until the key exists, which needs a new catalog state. Or `pg_depend` could show the dependency, which changes a system relation that ORMs read too.
 Restore with one job, or run the failed statement again afterwards.
 
-**Test.** `SchemaExportTest.parallelRestoreKeepsAGlobalIndex`, expected to fail.
+**Tests.** `SchemaExportTest.parallelRestoreKeepsAGlobalIndex` and `OpenDifferencesTest.restoreCreatesAGlobalIndexBeforeThePrimaryKey`, both expected to fail.
