@@ -217,6 +217,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [A statement saw a later commit and missed an earlier one (K3)](bug-later-commit-seen-alone.md)
 - [The later of two INSERTs of a global key can win (K13)](bug-later-insert-wins.md)
 - [Statements that PostgreSQL rejects succeeded](bug-lenient-statements.md)
+- [A queue's UPDATE pauses the commits on its table (open)](bug-limited-lock-pauses-commits.md)
 - [Workers with LIMIT 2 FOR UPDATE stall each other](bug-limited-lock-queue-deadlocks.md)
 - [LIMIT … FOR UPDATE returned a row that no snapshot gives](bug-limited-lock-returns-replaced-row.md)
 - [LIMIT … FOR UPDATE skipped a row whose key changed](bug-limited-lock-skips-row.md)
