@@ -21,6 +21,7 @@ import io.kiloshard.proxy.ddl.CatalogReloader;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.proxy.engine.TimeLiteralConverter;
 import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
 import io.kiloshard.proxy.engine.merge.Results;
@@ -28,6 +29,7 @@ import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.session.CatalogConfirmations.Confirmation;
 import io.kiloshard.proxy.session.KnownOids.DefinitionUse;
+import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
@@ -48,6 +50,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +66,8 @@ public final class ClientStatement {
 
   /** The result of {@code format_type} for an OID that no type has. */
   private static final String DROPPED_TYPE_NAME = "???";
+
+  private static final List<String> TIME_SETTINGS = List.of("datestyle", "timezone");
 
   private final StatementText text;
   private final int[] declaredTypes;
@@ -87,6 +92,14 @@ public final class ClientStatement {
 
   private String parsedSearchPath = "";
 
+  /** The settings under which the literals must be read. Null once they depend on none. */
+  private @Nullable SettingValues literalSettings;
+
+  /** The text with the literals' values under those settings, after one of them has changed. */
+  private StatementText convertedText;
+
+  private StatementText plannedText;
+
   /** The types for which the client encodes its values. A later plan can have other ones. */
   private int[] clientTypes = {};
 
@@ -107,6 +120,8 @@ public final class ClientStatement {
 
   ClientStatement(StatementText text, int[] declaredTypes) {
     this.text = text;
+    convertedText = text;
+    plannedText = text;
     this.declaredTypes = declaredTypes;
   }
 
@@ -601,6 +616,7 @@ public final class ClientStatement {
             || Arrays.stream(clientTypes).anyMatch(TypeOids::isUserDefined);
     recordOids(session);
     plan = newPlan;
+    plannedText = convertedText;
     definitionUse = null;
     plannedCatalog = catalog;
     plannedSearchPath = session.getSearchPath();
@@ -613,6 +629,8 @@ public final class ClientStatement {
         && (text.runsInProxy() || session.isSearchPathResolved())
         && plannedSearchPath.equals(session.getSearchPath())
         && !text.mayReadProxySetting()
+        && plannedText == convertedText
+        && !haveTimeSettingsChanged(session)
         && !isLateBound();
   }
 
@@ -639,11 +657,52 @@ public final class ClientStatement {
     SessionServices services = session.getServices();
     return text.isDdl()
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
-        : loadUnusedTypeNames(session)
+        : convertTimeLiterals(session, parameterTypes)
+            .thenCompose(_ -> loadUnusedTypeNames(session))
             .thenCompose(_ -> castDeclaredTypes(session, this::needsOwnType))
             .thenCompose(_ -> planOrCastDeclaredTypes(session, parameterTypes))
             .thenCompose(query -> restoreDeclaredTypes(session, query))
             .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session));
+  }
+
+  private boolean haveTimeSettingsChanged(Session session) {
+    SettingValues current = session.getSettingValues();
+    SettingValues parsed = literalSettings;
+    if (parsed == null || parsed.equals(current)) {
+      return false;
+    }
+    return TIME_SETTINGS.stream()
+        .anyMatch(name -> !parsed.getValue(name).equals(current.getValue(name)));
+  }
+
+  /**
+   * A shard reads the literals at each execution. PostgreSQL reads them at Parse, and again only
+   * after a change of the search path or of the statement's tables.
+   */
+  private CompletableFuture<?> convertTimeLiterals(Session session, int[] parameterTypes) {
+    if (text.isCopy()) {
+      return CompletableFuture.allOf();
+    }
+    if (plannedCatalog == null
+        || literalSettings != null && !haveTimeSettingsChanged(session)
+        || !plannedSearchPath.equals(session.getSearchPath())
+        || TypeChanges.mayAffectStatement(
+            text.sql(), plannedCatalog, session.getGateway().getPlanningCatalog())) {
+      literalSettings = session.getSettingValues();
+      convertedText = text;
+    }
+    if (!haveTimeSettingsChanged(session)) {
+      return CompletableFuture.allOf();
+    }
+    Map<String, String> settings =
+        TIME_SETTINGS.stream()
+            .collect(Collectors.toMap(name -> name, requireNonNull(literalSettings)::getValue));
+    return TimeLiteralConverter.convertLiterals(session, settings, text.sql(), parameterTypes)
+        .thenAccept(
+            sql -> {
+              convertedText = StatementText.parseStatement(sql);
+              literalSettings = null;
+            });
   }
 
   /** Only the first plan resolves the OIDs, which change when the home bucket moves. */
@@ -657,7 +716,7 @@ public final class ClientStatement {
   private String formatSql(Session session) {
     var typeNames = new HashMap<>(castTypeNames);
     typeNames.putAll(clientTypeNames);
-    return ParameterCasts.addCasts(SettingCalls.supplyValues(session, text), typeNames);
+    return ParameterCasts.addCasts(SettingCalls.supplyValues(session, convertedText), typeNames);
   }
 
   private CompletableFuture<PreparedQuery> planQuery(Session session, int[] parameterTypes) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends the same messages to a proxy and to plain PostgreSQL, and expects the same replies. */
@@ -122,14 +123,68 @@ class ProtocolConformanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-small-protocol-differences.md",
-      withExceptions = AssertionError.class)
   void preparedLiteralKeepsTheSettingsOfItsPrepare() {
     repliesAsPostgresDoes(
         """
         PREPARE dated AS UPDATE wire SET note = '01/02/2024'::date::text WHERE id = 1
         SET datestyle = 'ISO, DMY'
+        EXECUTE dated
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "concat(date '02/13/2024', ' 02/13/2024 ', '01/02/2024'::text::date, '01/02/2024'::text)",
+        "concat(timestamptz '2024-01-02 03:04:05.678', timestamp '01/02/2024 03:04+09')",
+        "concat(timestamp '2024-03-10 02:30', timestamptz '2024-03-10 02:30', date '0044-03-15 BC')",
+        "concat(timestamptz '1800-01-02', timestamptz '2024-01-02 03:04+05:30', interval '1-2 3')",
+        "concat(time '2024-01-02 03:04', timetz '2024-01-02 03:04', time '03:04', '12'::int)"
+      })
+  void parsedLiteralsKeepTheSettingsOfTheirParse(String expression) {
+    repliesAsPostgresDoes(
+        """
+        SET timezone = 'America/New_York'
+        Parse s SELECT %s FROM wire WHERE id = $1 AND now() > '2020-01-02'
+        Sync
+        SET datestyle = 'ISO, DMY'
+        SET timezone = 'Asia/Tokyo'
+        Bind - s 1
+        Execute -
+        Sync
+        BEGIN
+        UPDATE wire SET note = 'x'
+        SET LOCAL timezone = 'UTC'
+        Bind - s 2
+        Execute -
+        """
+            .formatted(expression));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-small-protocol-differences.md",
+      withExceptions = AssertionError.class)
+  void preparedArrayLiteralKeepsTheSettingsOfItsPrepare() {
+    repliesAsPostgresDoes(
+        """
+        PREPARE dated AS UPDATE wire SET note = '{01/02/2024}'::date[]::text WHERE id = 1
+        SET datestyle = 'ISO, DMY'
+        EXECUTE dated
+        """);
+  }
+
+  @Test
+  void preparedLiteralIsConvertedInATransactionThatHasWritten() {
+    repliesAsPostgresDoes(
+        """
+        PREPARE dated AS UPDATE wire SET note = concat(note, timestamptz '2024-01-02', ' 1 x')
+        BEGIN
+        EXECUTE dated
+        SET LOCAL timezone = 'Asia/Tokyo'
+        EXECUTE dated
+        SELECT timestamptz '2024-01-02' FROM wire
+        COMMIT
         EXECUTE dated
         """);
   }
