@@ -26,7 +26,7 @@ left a statement unconfirmed for good. A new search path counted as a changed ty
 
 **Incomplete fix.** A model tester found that any statement confirmed a Parse, although it had not waited for the change's lock. asyncpg's lookup of an enum type was enough (`statement_prepared_during_alter`).
 A type lookup now confirms nothing. After a statement on other tables, a shard describes the waiting statements in the background, without a lock wait. That costs one request for each such statement.
-The PREPARE command waits for the lock, at the cost of a second round trip. Rejected: confirmation only by a statement on the same tables, after which a pool's rarely used statements would fail days later.
+The PREPARE command waits for the lock, at the cost of a second round trip. A first version then asked any shard for its catalog, which could be one that had not committed yet. Rejected: confirmation only by a statement on the same tables, after which a pool's rarely used statements would fail days later.
 A binary COPY whose query was described during the lock still gets `40001` or `0A000`, until its driver describes the query again.
 
 **Damage.** Nothing records it. It affects the values written during or just after a change of their column's type, and later ones of a connection that prepared its statement then.

@@ -232,16 +232,21 @@ public final class ClientStatement {
             () ->
                 (isPlanCurrent(session) ? completedFuture(plan) : refreshPlan(session))
                     .thenCompose(_ -> describeOnShard(session, session.getGateway()))
-                    .thenCompose(
-                        _ ->
-                            session
-                                .getDetachedGateway()
-                                .executeOnAnyShard(ShardCall.ofCatalogRead("SELECT"))))
+                    .thenCompose(description -> checkCatalogCurrent(session, description)))
         .thenApply(
             _ -> {
               confirmation = null;
               return this;
             });
+  }
+
+  /** Other types in {@code description} come from a change that not every shard has committed. */
+  private CompletableFuture<?> checkCatalogCurrent(Session session, Description description) {
+    ShardGateway gateway = session.getDetachedGateway();
+    ShardCall call = ShardCall.ofCatalogRead("SELECT");
+    return hasSameInferredTypes(description)
+        ? gateway.executeOnAnyShard(call)
+        : gateway.executeOnShards(gateway.getCatalog().shardIds(), call);
   }
 
   /** Must be called for each Bind. */

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -346,7 +347,8 @@ class InferredTypeTest {
     assertThat(queryCodes()).containsExactly("007");
   }
 
-  @Test
+  /** The shards commit the change in any order. */
+  @RepeatedTest(4)
   void prepareCommandWaitsForTheLockOfTheChange() throws SQLException {
     String script = "PREPARE p AS INSERT INTO inferred VALUES ($1, $2)\nEXECUTE p(1, '007')";
     assertThat(runScript(script + "\nDELETE FROM inferred")).isEmpty();
