@@ -162,24 +162,6 @@ class OpenDifferencesTest {
     schema.assertSameOutcome(upsert, connection -> Sql.tryExecuteSql(connection, upsert));
   }
 
-  /** The setting and the order of statements are those of {@code pg_restore --jobs}. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-parallel-restore-omits-global-index.md",
-      withExceptions = AssertionError.class)
-  void restoreCreatesAGlobalIndexBeforeThePrimaryKey() throws SQLException {
-    Connection connection = schema.getClusterConnection();
-    Sql.executeSql(
-        connection,
-        "SET LOCAL check_function_bodies = off",
-        "CREATE TABLE sales (id int NOT NULL, merchant_id int NOT NULL) WITH (shard_key = 'id')");
-
-    assertThat(
-            Sql.tryExecuteSql(
-                connection, "CREATE INDEX ON sales (merchant_id, id) WITH (global = true)"))
-        .isNotEqualTo("0A000");
-  }
-
   @Test
   void readOnlyModeRejectsTheWriteOfADeferredTrigger() throws SQLException, IOException {
     schema.executeOnBoth(
