@@ -13,3 +13,4 @@ Taking no reservation would serialize the writers of tables whose index expressi
 The first fix missed `bigint`, as another model tester found (`escrow_guard_overflows_bigint`): the sum saturates at that type's limits. PostgreSQL now also runs a statement whose term reaches one of them.
 
 **Tests.** `EscrowTest.guardThatOverflowsItsTypeFails`, `guardThatOverflowsBigintFails` and `errorOfAnIndexExpressionIsNoSerializationFailure`.
+`OpenDifferencesTest.escrowUpdateReportsTheErrorOfAnIndexExpression` is expected to fail.
