@@ -842,6 +842,35 @@ class WaitingWriteTest {
     assertThat(rows.get()).containsExactly(List.of("3"), List.of("2"));
   }
 
+  /** The effects of a write to a partitioned table name no single table to check for commits. */
+  @Test
+  void limitedLockOfAPartitionedTableReturnsNoReplacement() throws Exception {
+    executeSql(
+        holder,
+        "CREATE TABLE jobs (id int PRIMARY KEY, priority int, ready bool) PARTITION BY HASH (id) WITH (shard_key = 'id')",
+        "CREATE TABLE jobs_all PARTITION OF jobs FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+        "INSERT INTO jobs VALUES (1, 1, true), (2, 2, true), (100, 3, true)",
+        "BEGIN",
+        "UPDATE jobs SET ready = false WHERE id = 1",
+        "DELETE FROM jobs WHERE id = 2",
+        "INSERT INTO jobs VALUES (2, 99, true)");
+    var rows = new AtomicReference<List<List<String>>>();
+    Future<?> update =
+        startWaiter(
+            connection ->
+                rows.set(
+                    queryRows(
+                        connection,
+                        """
+                        UPDATE jobs SET ready = false
+                         WHERE id = (SELECT id FROM jobs WHERE ready ORDER BY priority LIMIT 1 FOR UPDATE)
+                        RETURNING id""")));
+    executeSql(holder, "COMMIT");
+    update.get();
+
+    assertThat(rows.get()).containsExactly(List.of("100"));
+  }
+
   /** The second row is locked beside the first, so the replaced third row completes the result. */
   @Test
   void limitedLockReturnsNoReplacementThatSortsLater() throws Exception {
