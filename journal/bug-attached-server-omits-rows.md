@@ -15,3 +15,5 @@
 An extension's parameter that only the attached server sets still applies there, since its default is unknown until its library is loaded. Section `postgresql` overrides it.
 
 **Tests.** `LifecycleTest.attachesOperatorsServerOnlyIfSuitable` and `ServerDefaultsTest.serverCannotChangeADefaultThatAffectsResults`.
+
+**Regression.** `pg_settings` then showed the source `database` for these defaults, which `ServerStateTest.settingsViewShowsTheSession` caught. A stored value that equals the built-in one now shows `default`.

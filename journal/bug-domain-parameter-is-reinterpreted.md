@@ -8,7 +8,8 @@
 The same happened without DDL if a Parse declared one domain for a column of another.
 
 **Fix.** `ClientStatement` keeps the client's types apart from the plan's. If they differ for a binary value, it plans again with a cast to the client's type.
-If that type has been dropped or does not fit, the statement gets `cached plan must not change result type`. Text is still read as the new type.
+If that type has been dropped or does not fit, the statement gets `cached plan must not change result type`. Text is still read as the new type, as a model tester showed
+(`textValueKeepsItsDomain`, expected to fail; no fix was tried).
 
 **Cost.** A binary enum label gets that error once its enum has been replaced. PostgreSQL fails too, with an error after which drivers do not prepare the statement again.
 

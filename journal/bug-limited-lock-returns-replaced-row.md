@@ -15,13 +15,16 @@ PostgreSQL returns no row, and a statement that starts after the wait returns th
 
 SKIP LOCKED is unchanged.
 
+**Incomplete at first.** A model tester (`limited_lock_returns_reinserted_row`) found that a write to a table with triggers, partitions or children still took the new row.
+Its effects name no single table, which counted as "no commit". It now counts as a possible one (`limitedLockOfAPartitionedTableReturnsNoReplacement`).
+
 **Also fixed.** With a primary key that can change, each fallback to a later snapshot read four times as many candidates as the one before. Twelve workers on a LIFO queue got `54000` once.
 The length now grows only when all candidates have been tried. No test shows this.
 
 **Failed attempt.** Continuing with a later snapshot before the next lock needs no repetition. But it displaced a locked row, which stayed locked (`limitedLockLocksNoSpareCandidate`), and tripled a FIFO queue's longest wait.
 
 **Cost.** A savepoint for such a query in a transaction block, and one or two more reads after a wait. Twelve workers without SKIP LOCKED claimed between 4% more and 63% fewer jobs, with a median of 18% fewer,
-in eight pairs of 8 s runs on an overloaded host.
+in eight pairs of 8 s runs on an overloaded host. A model tester measured 40% fewer with eight workers.
 
 **Tests.** `WaitingWriteTest.limitedLockReturnsNoReplacementBehindANewRow` and `limitedLockReturnsNoReplacementThatSortsLater`.
 `limitedLockReturnsNoReplacementAfterRepeatedWaits` shows the third result, and is expected to fail.

@@ -315,7 +315,9 @@ LANGUAGE sql STABLE AS $$
            'reset_val', kiloshard.remove_unit(reset_value, unit),
            'source', CASE WHEN value <> reset_value THEN 'session'
                           WHEN kiloshard.remove_unit(reset_value, unit) <> boot_val THEN 'client'
-                          WHEN value = reset_value THEN 'default' END))) merged
+                          WHEN value = reset_value THEN 'default'
+                          -- Agents store some built-in defaults in the database.
+                          WHEN s.source = 'database' AND s.setting = boot_val THEN 'default' END))) merged
 $$;
 
 -- A session-level lock belongs to another backend, so the session would wait for itself.

@@ -132,12 +132,12 @@ record LockRowsOperator(
                         .thenApply(result -> result.rows().rowCount() > 0));
   }
 
-  /** Tests whether the buckets of {@code rows} have had a commit since the statement began. */
+  /** Tests whether the buckets of {@code rows} may have had a commit since the statement began. */
   private CompletableFuture<Boolean> hasSeenCommit(IntermediateResults results, RowBatch rows) {
     List<TableName> tables =
         locker.createCall(bindCandidates(results, rows)).statement().effects().readTables();
     if (tables == null || tables.size() != 1) {
-      return completedFuture(false);
+      return completedFuture(true);
     }
     var watch = new CommitWatch(tables.getFirst());
     ShardCall probe =

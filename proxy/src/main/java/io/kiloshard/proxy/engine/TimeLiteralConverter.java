@@ -23,11 +23,15 @@ import java.util.concurrent.CompletableFuture;
  * time in ISO format with its UTC offset. Each of those types reads its own part of that text.
  */
 public final class TimeLiteralConverter {
-  /** Returns that form for each text, or null for a text that is not a timestamp. */
+  /**
+   * Returns that form for each text, or null for a text that is not a timestamp, or that can be
+   * either a date or a time, such as 040506.
+   */
   private static final String CONVERT_QUERY =
 """
 SELECT json_agg(
   CASE WHEN kiloshard.has_invalid_time(format('SELECT %L::timestamptz, %1$L::timestamp', literal), '{}') IS FALSE
+        AND (literal LIKE '%:%' OR kiloshard.has_invalid_time(format('SELECT %L::time', literal), '{}') IS NOT FALSE)
        THEN (SELECT to_char(local_time, 'YYYY-MM-DD HH24:MI:SS.US')
                     || CASE WHEN local_time < utc_time THEN to_char(utc_time - local_time, '-HH24:MI:SS')
                             ELSE to_char(local_time - utc_time, '+HH24:MI:SS') END

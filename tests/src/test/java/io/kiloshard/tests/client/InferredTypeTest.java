@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The types that a Parse takes from the plan cache while a column's type changes. */
 class InferredTypeTest {
@@ -195,6 +196,18 @@ class InferredTypeTest {
         .isEmpty();
 
     assertThat(queryCodes()).containsExactlyInAnyOrder("7", "100", "100", "100", "100");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-domain-parameter-is-reinterpreted.md",
+      withExceptions = AssertionError.class)
+  void textValueKeepsItsDomain() throws SQLException {
+    createDomainColumn();
+
+    runScript(DESCRIBE + EXECUTE_BINARY + formatAlter("text") + EXECUTE);
+
+    assertThat(queryCodes()).containsExactlyInAnyOrder("7", "100");
   }
 
   @Test
