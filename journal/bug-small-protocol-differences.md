@@ -14,8 +14,8 @@
 Every date and time type reads its own part of that text, so the literal's exact type is not needed. As in PostgreSQL, a change of the search path or of the statement's columns makes it read the original text again.
 The cost is up to two round trips, once for each statement that has a string with a digit.
 
-**Regression.** A model tester (`prepared_time_literal_changes`) found that `time '040506'` was converted as a date, and stored as midnight. A literal without a colon that is also a valid time is now left alone,
-so such a date follows the new settings (`parsedLiteralsKeepTheSettingsOfTheirParse`). That tester also saw two cases that have no test: timestamps at `24:00` or `23:59:60` are not converted,
+**Regression.** A model tester (`prepared_time_literal_changes`) found that `time '040506'` was converted as a date, and stored as midnight. The first repair exempted only literals without a colon, and missed `040506+05:30`.
+A literal is now left alone if its conversion would change its value as a `time`, so such a date follows the new settings (`parsedLiteralsKeepTheSettingsOfTheirParse`). That tester also saw two cases that have no test: timestamps at `24:00` or `23:59:60` are not converted,
 and a literal with two types, as in `'2024-01-01' BETWEEN a_timestamp AND a_text`, is converted for both.
 
 Still open, not attempted: arrays, ranges and rows, a `timetz` without a date, `IntervalStyle`, and statements whose length times their literal count exceeds two million (`preparedArrayLiteralKeepsTheSettingsOfItsPrepare`, expected to fail).

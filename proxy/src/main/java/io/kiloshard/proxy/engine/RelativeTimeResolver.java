@@ -29,9 +29,9 @@ import java.util.stream.IntStream;
  */
 public final class RelativeTimeResolver {
   /** Each word costs one more copy of the statement. */
-  static final int MAX_PROBE_CHARACTERS = 4 << 20;
+  public static final int MAX_PROBE_CHARACTERS = 4 << 20;
 
-  static final String INVALID_WORD = "kiloshard";
+  public static final String INVALID_WORD = "kiloshard";
 
   /**
    * Returns one result for each probe, and then the text for each of the relative words. Unlike a
@@ -108,7 +108,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
                             : word));
   }
 
-  CompletableFuture<List<String>> runProbes(List<String> probes, int[] parameterTypes) {
+  public CompletableFuture<List<String>> runProbes(List<String> probes, int[] parameterTypes) {
     String types =
         Arrays.stream(parameterTypes)
             .map(

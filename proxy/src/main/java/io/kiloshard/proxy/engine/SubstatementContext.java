@@ -28,7 +28,7 @@ public final class SubstatementContext implements QueryContext {
         .runAtomically(gateway -> body.apply(new SubstatementContext(session, gateway)));
   }
 
-  static QueryContext createContext(QueryContext session, ShardGateway gateway) {
+  public static QueryContext createContext(QueryContext session, ShardGateway gateway) {
     return new SubstatementContext(session, gateway);
   }
 

@@ -21,7 +21,6 @@ import io.kiloshard.proxy.ddl.CatalogReloader;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryEngine;
-import io.kiloshard.proxy.engine.TimeLiteralConverter;
 import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
 import io.kiloshard.proxy.engine.merge.Results;

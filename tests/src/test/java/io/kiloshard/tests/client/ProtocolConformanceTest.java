@@ -140,7 +140,8 @@ class ProtocolConformanceTest {
         "concat(timestamp '2024-03-10 02:30', timestamptz '2024-03-10 02:30', date '0044-03-15 BC')",
         "concat(timestamptz '1800-01-02', timestamptz '2024-01-02 03:04+05:30', interval '1-2 3')",
         "concat(time '2024-01-02 03:04', timetz '2024-01-02 03:04', time '03:04', '12'::int)",
-        "concat(time '040506', timetz '040506+02', date '20240102', timestamptz '20240102')"
+        "concat(time '040506', timetz '040506+02', date '20240102', timestamptz '20240102')",
+        "concat(time '040506+05:30', timetz '040506+05:30')"
       })
   void parsedLiteralsKeepTheSettingsOfTheirParse(String expression) {
     repliesAsPostgresDoes(

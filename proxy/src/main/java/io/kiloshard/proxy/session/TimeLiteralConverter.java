@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.engine;
+package io.kiloshard.proxy.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -6,6 +6,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.engine.RelativeTimeResolver;
+import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Span;
@@ -22,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * Rewrites a statement's date and timestamp literals into a form that no setting affects: the local
  * time in ISO format with its UTC offset. Each of those types reads its own part of that text.
  */
-public final class TimeLiteralConverter {
+final class TimeLiteralConverter {
   /**
    * Returns that form for each text, or null for a text that is not a timestamp, or that can be
    * either a date or a time, such as 040506.
@@ -31,13 +34,14 @@ public final class TimeLiteralConverter {
 """
 SELECT json_agg(
   CASE WHEN kiloshard.has_invalid_time(format('SELECT %L::timestamptz, %1$L::timestamp', literal), '{}') IS FALSE
-        AND (literal LIKE '%:%' OR kiloshard.has_invalid_time(format('SELECT %L::time', literal), '{}') IS NOT FALSE)
        THEN (SELECT to_char(local_time, 'YYYY-MM-DD HH24:MI:SS.US')
                     || CASE WHEN local_time < utc_time THEN to_char(utc_time - local_time, '-HH24:MI:SS')
                             ELSE to_char(local_time - utc_time, '+HH24:MI:SS') END
                     || to_char(local_time, ' BC')
                FROM CAST(literal AS timestamp) local_time, timezone('UTC', literal::timestamptz) utc_time
-              WHERE local_time::date = literal::date)
+              WHERE local_time::date = literal::date
+                AND CASE WHEN kiloshard.has_invalid_time(format('SELECT %L::time', literal), '{}') IS FALSE
+                         THEN local_time::time = literal::time ELSE true END)
   END ORDER BY position)
   FROM json_array_elements_text($1) WITH ORDINALITY l(literal, position)""";
 
@@ -47,7 +51,7 @@ SELECT json_agg(
    * Returns {@code sql} with the values that its literals have under {@code settings}. Arrays,
    * ranges and the literals of a very long statement are not converted.
    */
-  public static CompletableFuture<String> convertLiterals(
+  static CompletableFuture<String> convertLiterals(
       QueryContext session, Map<String, String> settings, String sql, int[] parameterTypes) {
     List<Token> literals =
         Lexer.tokenize(sql).stream().filter(TimeLiteralConverter::mayBeDate).toList();
