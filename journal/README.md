@@ -108,238 +108,238 @@ time. The [manual](../README.md#manual) describes today's.
 
 One entry for each bug of 593509b0 or of a later fix. The README lists those that are [open](../README.md#known-issues).
 
-- [A transaction that a cutover had aborted read on without its writes](bug-aborted-transaction-reads-on.md)
-- [`accept-data-loss` left wrong owners, or could never finish](bug-accept-data-loss-incomplete.md)
-- [An acknowledged transaction stayed locked on a healthy shard](bug-acknowledged-transaction-stays-locked.md)
-- [An agent stayed blocked for two hours after its PostgreSQL host was reset](bug-activation-hangs-after-host-reset.md)
-- [An added shard got no standby beside an attached server](bug-added-shard-lacks-standby.md)
-- [`restart` could not complete while a session held an advisory lock](bug-advisory-lock-blocks-restart.md)
-- [A session-level advisory lock had two holders, or was lost needlessly](bug-advisory-lock-two-holders.md)
-- [A join with an alias failed while a bucket moved](bug-aliased-join-fails-during-move.md)
-- [ALTER SEQUENCE restarted every move](bug-alter-sequence-restarts-moves.md)
-- [A client could change the claim tables](bug-application-user-truncates-claims.md)
-- [An archive held the live cluster's superuser password and TLS key](bug-archive-holds-live-secrets.md)
-- [An attached server's own settings omitted rows](bug-attached-server-omits-rows.md)
-- [An attached shard kept its old time zone](bug-attached-shard-keeps-old-time-zone.md)
-- [`shard remove` reported a cancellation although the shard was removed](bug-cancel-fails-finished-removal.md)
-- [A cancelled escrow UPDATE reported a division by zero](bug-cancelled-escrow-probe-error.md)
-- [A cancelled escrow UPDATE kept its locks](bug-cancelled-escrow-update.md)
-- [A cancelled move kept its replication slot](bug-cancelled-move-keeps-slot.md)
-- [A cascade into a table with a global index restarted its move](bug-cascade-restarts-move-of-global-index.md)
-- [A moved row stayed on its source after it changed partitions](bug-cleaner-misses-row-that-changes-partition.md)
-- [A cold start under load rejects statements (K21, K22, K23, K33)](bug-cold-start-rejects-statements.md)
-- [Combined reads mixed the rows of their executions](bug-combined-read-mixes-rows.md)
-- [Commands reused or lost the nodes of a local cluster](bug-commands-reuse-or-lose-nodes.md)
-- [Valid statements with rows or `json` columns failed](bug-composite-values-fail.md)
-- [Index statements with CONCURRENTLY blocked their table](bug-concurrent-index-blocks-writes.md)
-- [Some configured defaults did not apply](bug-configured-defaults-ignored.md)
-- [Moves and joins evaluated a table's expressions again](bug-copies-evaluate-expressions-again.md)
-- [COPY stored NULL for a default, and wrong intervals](bug-copy-changes-values.md)
-- [COPY beside a large statement left its connection hanging](bug-copy-hangs-beside-large-statement.md)
-- [Moves and joins indexed rows with another schema's function](bug-copy-indexes-with-other-function.md)
-- [A restart or failover failed transactions](bug-crash-fails-transactions.md)
-- [A cursor called its functions, and kept its locks, at other times than PostgreSQL](bug-cursor-calls-function-at-wrong-time.md)
-- [A locking cursor did not wait for escrow reservations](bug-cursor-locks-reserved-row.md)
-- [Cursors had the wrong snapshot, savepoint or settings](bug-cursor-state.md)
-- [Autocommit reads got 40001 just after an agent was killed](bug-cut-read-fails-beside-lost-agent.md)
-- [A cutover dropped an imported schema named `import_progress`](bug-cutover-drops-source-schema.md)
-- [The victim of a deadlock lost its savepoint](bug-deadlock-victim-loses-savepoint.md)
-- [Deadlocks that one PostgreSQL does not have (K25)](bug-deadlocks-without-cycle.md)
-- [Deferred checks ran when other parts were already prepared](bug-deferred-check-inside-commit.md)
-- [A deferred trigger's writes fail a cross-shard COMMIT](bug-deferred-trigger-fails-commit.md)
-- [Tables that a foreign key joins could not be sharded](bug-django-recipe-fails-with-added-foreign-key.md)
-- [ON CONFLICT DO NOTHING locks an existing global key](bug-do-nothing-locks-existing-key.md)
-- [A domain's sequence default made all later DDL fail](bug-domain-default-stops-ddl.md)
-- [A binary value of a domain was decoded as the column's new type](bug-domain-parameter-is-reinterpreted.md)
-- [A restored dump granted more, and replaced sequences by global IDs](bug-dump-restores-other-privileges-and-ids.md)
-- [An election compared WAL positions of different terms](bug-election-ignores-history.md)
-- [An election left a shard down](bug-election-leaves-shard-down.md)
-- [A table that was hash-partitioned by an enum stopped every move](bug-enum-hash-partitions-stop-moves.md)
-- [An escrow change was applied after the transaction's own DDL](bug-escrow-after-own-ddl.md)
-- [An escrow UPDATE hid PostgreSQL's errors](bug-escrow-hides-errors.md)
-- [Some statements neither applied an escrow reservation nor waited for it](bug-escrow-missed-by-indirect-write.md)
-- [A write on several shards of an escrow table stalls commits](bug-escrow-scatter-stalls-commits.md)
-- [A `backup create` that failed on a full disk could not be repeated](bug-failed-backup-blocks-directory.md)
-- [A failed snapshot export gave other transactions `55000`](bug-failed-export-ends-other-snapshots.md)
-- [Fences delayed statements on other rows](bug-fence-too-wide.md)
-- [After `metadata force-start`, an older node served](bug-forced-start-elects-old-node.md)
-- [A table of another schema made a function unusable](bug-function-checked-against-other-schema.md)
-- [A function ran in the bucket of the wrong argument](bug-function-key-argument.md)
-- [After a move, a running query's function found no rows](bug-function-reads-deleted-rows.md)
-- [ON CONFLICT did not resolve a conflict on a generated global key](bug-generated-key-conflict.md)
-- [A global index lost rows, or its feed stopped](bug-global-index-loses-rows.md)
-- [Calls and operators that the analysis did not see](bug-hidden-calls-and-operators.md)
-- [One ID server's IDs decreased across a replacement](bug-id-order-after-replacement.md)
-- [Identity values decreased within one INSERT](bug-identity-values-decrease.md)
-- [`import abort` dropped the cluster's own columns](bug-import-abort-drops-existing-columns.md)
-- [An import changed generated values without notice](bug-import-changes-generated-values.md)
-- [A TRUNCATE on the source failed an import's checksums](bug-import-checksum-after-truncate.md)
-- [`import cutover` succeeded on a cluster that was restored to before it](bug-import-cutover-after-restore.md)
-- [A cutover deadlocked with TRUNCATE on the source](bug-import-cutover-deadlocks-with-truncate.md)
-- [A cutover missed a late schema change](bug-import-cutover-misses-late-schema-change.md)
-- [A cutover missed late IDs and late changes of types](bug-import-cutover-skips-checks.md)
-- [An import doubled backslashes](bug-import-doubles-backslashes.md)
-- [An import made restricted tables readable (K19)](bug-import-drops-privileges.md)
-- [An import gave a SECURITY DEFINER function more privileges](bug-import-elevates-definer.md)
-- [An import could not follow a table with a domain over an enum](bug-import-enum-domain.md)
-- [An import exposed the functions of a private schema](bug-import-exposes-private-function.md)
-- [A failed cutover left the source read-only](bug-import-failed-cutover-blocks-source.md)
-- [`import` and `shard add --attach` ignored a request for TLS](bug-import-ignores-sslmode.md)
-- [An import included a skipped child table](bug-import-includes-skipped-child.md)
-- [An import failed on an index whose function relies on the search path](bug-import-index-search-path.md)
-- [An import lost non-ASCII keys of a LATIN1 source](bug-import-latin1-source.md)
-- [An import accepted an `integer` foreign key to global IDs](bug-import-narrow-foreign-key.md)
-- [An import did not mention the source's settings](bug-import-omits-settings.md)
-- [An import omitted the privileges of TRUNCATE and `setval`](bug-import-omits-truncate-privilege.md)
-- [An import failed on rows that had outlived a constraint](bug-import-rejects-outlived-rows.md)
-- [An import called the overloads of the source's clients](bug-import-resolves-client-names.md)
-- [A sequence started again at 1 after an import](bug-import-shared-sequence-restarts.md)
-- [`skip` omitted tables of other schemas](bug-import-skip-omits-other-schema.md)
-- [Skipping a table also dropped other objects of that name](bug-import-skips-namesakes.md)
-- [`import start` was refused after `import abort`](bug-import-start-fails-after-abort.md)
-- [A repeated `import start` copied rows twice](bug-import-start-repeated-copies-rows-twice.md)
-- [An application user could change what `import abort` runs](bug-import-steps-writable.md)
-- [Changes to a wide table stopped an import for good](bug-import-stuck-after-wide-changes.md)
-- [An exclusion constraint stopped an import for good](bug-import-stuck-on-exclusion-constraint.md)
-- [An imported user still wrote after its access was lowered](bug-imported-grant-outlasts-demotion.md)
-- [A failed CREATE INDEX CONCURRENTLY left a hidden index](bug-index-build-beside-join.md)
-- [After an agent's restart, a write to a partition was invisible through its parent](bug-inherited-partition-write.md)
-- [An INSERT or COPY showed its parts](bug-insert-in-parts.md)
-- [An INSERT failed on a dropped column that it did not name](bug-insert-names-dropped-column.md)
-- [An INSERT of a global unique key needed the UPDATE privilege](bug-insert-needs-update-privilege.md)
-- [An interrupted `shard add-standby` stopped the primary, or could not be repeated](bug-interrupted-add-standby.md)
-- [A join delayed reference writes by 5 s](bug-join-delays-reference-writes.md)
-- [A change of members failed a running write](bug-join-fails-running-write.md)
-- [A joining shard got another schema, or none](bug-join-replays-another-schema.md)
-- [A row took a global key that its statement freed too late](bug-keys-freed-too-late.md)
-- [A killed restore could not be repeated](bug-killed-restore-keeps-claims.md)
-- [One large message made other sessions' statements fail](bug-large-message-refuses-others.md)
-- [A statement saw a later commit and missed an earlier one (K3)](bug-later-commit-seen-alone.md)
-- [The later of two INSERTs of a global key can win (K13)](bug-later-insert-wins.md)
-- [Statements that PostgreSQL rejects succeeded](bug-lenient-statements.md)
-- [A queue's UPDATE pauses the commits on its table (open)](bug-limited-lock-pauses-commits.md)
-- [Workers with LIMIT 2 FOR UPDATE stall each other](bug-limited-lock-queue-deadlocks.md)
-- [LIMIT … FOR UPDATE returned a row that no snapshot gives](bug-limited-lock-returns-replaced-row.md)
-- [LIMIT … FOR UPDATE skipped a row whose key changed](bug-limited-lock-skips-row.md)
-- [Another local account could take an agent's socket (K18)](bug-local-socket-of-another-user.md)
-- [`locale set` left a global index stale, and changed xml values](bug-locale-set-changes-answers.md)
-- [`locale set` ran users' functions as the superuser (K17)](bug-locale-set-runs-functions-as-superuser.md)
-- [A long DELETE of a self-referencing reference table failed](bug-long-reference-delete-fails.md)
-- [A REPEATABLE READ lookup missed the transaction's own row](bug-lookup-misses-own-row.md)
-- [A lost standby stopped its shard while no controller ran](bug-lost-standby-without-controller.md)
-- [A query of 13 or more tables got `40001` beside one writer](bug-many-tables-exhaust-attempts.md)
-- [After `shard remove`, a loss of the metadata disks stopped the cluster for good](bug-metadata-loss-after-removal.md)
-- [A loss of the metadata disks brought back a removed standby (open)](bug-metadata-loss-restores-removed-standby.md)
-- [A move's checksums had two gaps (K16)](bug-move-checksum-gaps.md)
-- [A deadlock through a move's backend was never detected](bug-move-hides-deadlock.md)
-- [Users' functions ran as the superuser](bug-move-runs-function-as-superuser.md)
-- [Values changed on their way between shards](bug-moved-values.md)
-- [After the upgrade, an archive with a now-forbidden parameter counted as damaged](bug-old-archive-counts-as-damaged.md)
-- [Leads on old disks and attached servers](bug-old-disk-leads.md)
-- [An old disk served because its witnesses were late or behind](bug-old-disk-serves.md)
-- [Ordinary statements of ORMs were refused](bug-orm-statements-refused.md)
-- [An outer join lost its unmatched rows](bug-outer-join-loses-rows.md)
-- [Overload outlasted a slow shard (K20)](bug-overload-outlasts-slow-shard.md)
-- [`pg_restore --jobs` omits a global index (open)](bug-parallel-restore-omits-global-index.md)
-- [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bug-parse-uses-outdated-types.md)
-- [A busy agent reported too few CPUs](bug-pinned-agent-reports-few-cpus.md)
-- [A query with several statements reported 25P02 for a valid one](bug-pipeline-reports-wrong-error.md)
-- [A primary had a promotable standby and no read lease](bug-primary-without-lease.md)
-- [`locale set` failed with internal TLS, under root](bug-private-file-owner-race.md)
-- [Pruning deleted the archive of a live shard](bug-prune-deletes-joining-shard.md)
-- [A lock taken under READ ONLY was released before the commit](bug-read-only-lock-released-early.md)
-- [A redirect after a long wait gave `53000`](bug-redirect-after-long-wait.md)
-- [A valid UPDATE got `25P02` beside a cutover](bug-redirected-write-gets-25p02.md)
-- [A reference table's foreign key action changed the rows that a move delivered](bug-reference-action-changes-moved-rows.md)
-- [A trigger made the copies of a reference table differ](bug-reference-copies-diverge-by-trigger.md)
-- [Two kinds of write left the copies of a reference table different](bug-reference-copies-diverge.md)
-- [COPY into a reference table locked the whole table](bug-reference-copy-locks-table.md)
-- [FOR UPDATE in a subquery locked a whole reference table](bug-reference-subquery-locks-table.md)
-- [A reference write got 40001 beside unrelated DDL](bug-reference-write-fails-beside-ddl.md)
-- [A reference write needs a privilege on the whole table](bug-reference-write-needs-table-privilege.md)
-- [A reference write registered too few buckets](bug-reference-write-registers-one-bucket.md)
-- [REINDEX deadlocked with writes, and REINDEX TABLE kept wrong claims](bug-reindex-deadlocks-and-keeps-claims.md)
-- [REINDEX of a global key locked the tables of other schemas](bug-reindex-locks-other-schemas.md)
-- [REINDEX CONCURRENTLY beside DDL left a key without its claim table](bug-reindex-loses-claim-table.md)
-- [`shard remove` left DDL, transactions or backups stuck](bug-removal-overlaps-joins-and-transactions.md)
-- [`shard remove` erased a shard that ZooKeeper had lost](bug-remove-deletes-unlisted-shard.md)
-- [A statement's new child row was deleted with its parent](bug-removed-parent-cascades.md)
-- [A removed server kept its WAL for the archive](bug-removed-server-keeps-backup-slot.md)
-- [The repair of an old disk dropped the only copy of its values](bug-repair-drops-copied-values.md)
-- [`accept-data-loss` left rows on the wrong shard](bug-repair-keeps-misplaced-rows.md)
-- [`accept-data-loss` served the incomplete copy of a move](bug-repair-serves-partial-move.md)
-- [REPEATABLE READ could never reuse a global key in a savepoint](bug-repeatable-read-key-reuse-never-commits.md)
-- [Without root, reports starved and restarted their shard (K23)](bug-report-priority-without-root.md)
-- [A rolling restart failed statements on a busy host (T5)](bug-restart-fails-statements.md)
-- [`restart` ended ZooKeeper's quorum](bug-restart-loses-metadata-quorum.md)
-- [A point from before `locale set` did not start](bug-restore-before-locale-set.md)
-- [A restore had the former users and passwords](bug-restore-has-former-users.md)
-- [Hosts could restore different points](bug-restore-hosts-take-different-points.md)
-- [Restore points came from a disk that lacked commits](bug-restore-point-of-refused-disk.md)
-- [A restored cluster took the number of an added ID server](bug-restore-shares-added-id-server.md)
-- [A restore took a stale point after a clock correction](bug-restore-takes-stale-point.md)
-- [A restored cluster does not serve after the loss of all metadata (open)](bug-restored-cluster-needs-its-point.md)
-- [Wide rows and held cursors crashed the proxy](bug-results-exhaust-proxy-memory.md)
-- [Rewriting a statement changed its outcome](bug-rewritten-statement-differs.md)
-- [Running nodes ignored the routing table after a loss of metadata](bug-routing-version-decreases.md)
-- [A row whose text exceeded 1 GB stopped its bucket's move](bug-row-text-exceeds-limit.md)
-- [Waiters for one row made a shard reject everything (C2)](bug-row-waiters-fill-shard.md)
-- [ROLLBACK TO undid writes from before its savepoint](bug-savepoint-index-shift.md)
-- [Savepoints and locks differed from PostgreSQL's](bug-savepoint-locks.md)
-- [SKIP LOCKED on several shards skipped a free row, or made its UPDATE wait](bug-scattered-skip-locked.md)
-- [A schema change discards the savepoints of a waiting transaction (open)](bug-schema-change-discards-savepoint.md)
-- [A moving bucket's second copy causes errors](bug-second-copy-causes-errors.md)
-- [A sequence repeated a value after a crash](bug-sequence-value-repeats.md)
-- [Bucket 0 never moved with thousands of sequences](bug-sequences-stop-home-move.md)
-- [A SERIALIZABLE transaction took its snapshot late](bug-serializable-snapshot-is-late.md)
-- [REPEATABLE READ always failed after two locks with different settings](bug-setting-before-snapshot-import.md)
-- [Stored values depended on the wrong settings](bug-settings-change-stored-values.md)
-- [A shared backend kept another client's state](bug-shared-backend-state.md)
-- [A silent shard held statements forever, or failed reads that did not need it](bug-silent-shard-waits.md)
-- [A trigger that skipped its row ran twice](bug-skipped-insert-runs-trigger-twice.md)
-- [An upsert got 21000 for a row that its trigger skips](bug-skipped-row-gets-21000.md)
-- [A write after a slow read of the same busy table never ended](bug-slow-read-before-write-never-ends.md)
-- [A slow refresh of a busy listing never caught up (part of K21 and K23)](bug-slow-refresh-never-catches-up.md)
-- [Five statements got another outcome than in PostgreSQL](bug-small-client-differences.md)
-- [Five differences from PostgreSQL in the protocol](bug-small-protocol-differences.md)
-- [DDL on one shard missed the rows after its transaction's snapshot](bug-snapshot-ddl-misses-rows.md)
-- [REPEATABLE READ found no row by a global key after another session's DDL](bug-snapshot-precedes-claims.md)
-- [Every event loop waited 3 s for a shard that had long been stopped](bug-snapshot-waits-for-stopped-shard.md)
-- [MERGE and writes inside WITH showed their steps](bug-split-writes.md)
-- [Clients decoded the wrong types after bucket 0 had moved](bug-stale-type-oids-after-home-move.md)
-- [`add-standby` adopted a node that `remove-standby` then deleted](bug-standby-adopted-during-removal.md)
-- [Any server with a standby's name acknowledged commits for it](bug-standby-name-acknowledges.md)
-- [A standby that had followed a refused disk never rejoined](bug-standby-of-refused-disk.md)
-- [A statement was repeated, or reported as not applied, after it had had an effect](bug-statement-repeated-after-effect.md)
-- [EXECUTE and 'today' needed the home shard](bug-statements-need-home-shard.md)
-- [Steady DDL restarted a move forever](bug-steady-ddl-starves-move.md)
-- [A crash during a transaction with over 64 subtransactions stopped writes for 11 to 18 s](bug-subtransactions-delay-recovery.md)
-- [The supervisor lost track of nodes, or never restarted one](bug-supervisor-loses-nodes.md)
-- [A switchover failed REPEATABLE READ transactions](bug-switchover-fails-repeatable-read.md)
-- [Two switchovers without a write marked a healthy shard as stale](bug-switchover-refuses-healthy-shard.md)
-- [A cold start of TLS clients connected 171 of 430 in 40 s (K33)](bug-tls-cold-start.md)
-- [SET CONSTRAINTS took the snapshot, and READ ONLY could fail the commit](bug-transaction-modes.md)
-- [A move brought back truncated rows](bug-truncate-twice-resurrects-rows.md)
-- [Two restores issued equal IDs (K4)](bug-two-restores-issue-same-ids.md)
-- [An UPDATE that assigns a global key its own value deadlocks with an upsert](bug-unchanged-key-deadlocks.md)
-- [SET UNLOGGED was accepted for a sequence](bug-unlogged-sequence-repeats-values.md)
-- [Unsafe configurations started](bug-unsafe-configuration.md)
-- [Four fixes had no test (K24)](bug-untested-fixes.md)
-- [An untyped key was hashed as text](bug-untyped-key-argument.md)
-- [Unusual global unique keys accepted duplicates](bug-unusual-global-keys-accept-duplicates.md)
-- [DDL during an upgrade made a proxy refuse valid upserts](bug-upgrade-drops-write-rules.md)
-- [A failover or a repeated `restart` during an upgrade stopped a shard](bug-upgrade-promotes-old-agent.md)
-- [An upsert proposed another row's shard key](bug-upsert-proposes-other-shard-key.md)
-- [An upsert acted on a move's copy beside the holder of its key](bug-upsert-resolves-against-duplicate-copy.md)
-- [An upsert stored a row with another row's shard key](bug-upsert-stores-other-shard-key.md)
-- [A subquery in an upsert saw the statement's earlier rows](bug-upsert-subquery-sees-earlier-rows.md)
-- [An upsert during a move updated the outdated copy, and was lost](bug-upsert-updates-outdated-copy.md)
-- [A server's setting could change what a function's names mean](bug-variable-conflict-setting.md)
-- [A table with a virtual column could be neither restored nor imported](bug-virtual-column-cannot-be-restored.md)
-- [Waiting statements blocked moves](bug-waiting-statements-block-moves.md)
-- [A move's warm-up executed writes](bug-warm-up-executes-writes.md)
-- [Tests that were weakened or did not run (T1 to T4)](bug-weakened-tests.md)
-- [A WITH query ran again for each row](bug-with-query-runs-for-each-row.md)
-- [A waiting write changes rows that were committed after it began (K6)](bug-write-changes-later-rows.md)
-- [A write shared a commit although it ran triggers or deferred checks](bug-write-shares-commit-through-cascade.md)
-- [A statement that wrote or locked saw half a transaction](bug-write-step-sees-half-transaction.md)
+- [A transaction that a cutover had aborted read on without its writes](bugs/aborted-transaction-reads-on.md)
+- [`accept-data-loss` left wrong owners, or could never finish](bugs/accept-data-loss-incomplete.md)
+- [An acknowledged transaction stayed locked on a healthy shard](bugs/acknowledged-transaction-stays-locked.md)
+- [An agent stayed blocked for two hours after its PostgreSQL host was reset](bugs/activation-hangs-after-host-reset.md)
+- [An added shard got no standby beside an attached server](bugs/added-shard-lacks-standby.md)
+- [`restart` could not complete while a session held an advisory lock](bugs/advisory-lock-blocks-restart.md)
+- [A session-level advisory lock had two holders, or was lost needlessly](bugs/advisory-lock-two-holders.md)
+- [A join with an alias failed while a bucket moved](bugs/aliased-join-fails-during-move.md)
+- [ALTER SEQUENCE restarted every move](bugs/alter-sequence-restarts-moves.md)
+- [A client could change the claim tables](bugs/application-user-truncates-claims.md)
+- [An archive held the live cluster's superuser password and TLS key](bugs/archive-holds-live-secrets.md)
+- [An attached server's own settings omitted rows](bugs/attached-server-omits-rows.md)
+- [An attached shard kept its old time zone](bugs/attached-shard-keeps-old-time-zone.md)
+- [`shard remove` reported a cancellation although the shard was removed](bugs/cancel-fails-finished-removal.md)
+- [A cancelled escrow UPDATE reported a division by zero](bugs/cancelled-escrow-probe-error.md)
+- [A cancelled escrow UPDATE kept its locks](bugs/cancelled-escrow-update.md)
+- [A cancelled move kept its replication slot](bugs/cancelled-move-keeps-slot.md)
+- [A cascade into a table with a global index restarted its move](bugs/cascade-restarts-move-of-global-index.md)
+- [A moved row stayed on its source after it changed partitions](bugs/cleaner-misses-row-that-changes-partition.md)
+- [A cold start under load rejects statements (K21, K22, K23, K33)](bugs/cold-start-rejects-statements.md)
+- [Combined reads mixed the rows of their executions](bugs/combined-read-mixes-rows.md)
+- [Commands reused or lost the nodes of a local cluster](bugs/commands-reuse-or-lose-nodes.md)
+- [Valid statements with rows or `json` columns failed](bugs/composite-values-fail.md)
+- [Index statements with CONCURRENTLY blocked their table](bugs/concurrent-index-blocks-writes.md)
+- [Some configured defaults did not apply](bugs/configured-defaults-ignored.md)
+- [Moves and joins evaluated a table's expressions again](bugs/copies-evaluate-expressions-again.md)
+- [COPY stored NULL for a default, and wrong intervals](bugs/copy-changes-values.md)
+- [COPY beside a large statement left its connection hanging](bugs/copy-hangs-beside-large-statement.md)
+- [Moves and joins indexed rows with another schema's function](bugs/copy-indexes-with-other-function.md)
+- [A restart or failover failed transactions](bugs/crash-fails-transactions.md)
+- [A cursor called its functions, and kept its locks, at other times than PostgreSQL](bugs/cursor-calls-function-at-wrong-time.md)
+- [A locking cursor did not wait for escrow reservations](bugs/cursor-locks-reserved-row.md)
+- [Cursors had the wrong snapshot, savepoint or settings](bugs/cursor-state.md)
+- [Autocommit reads got 40001 just after an agent was killed](bugs/cut-read-fails-beside-lost-agent.md)
+- [A cutover dropped an imported schema named `import_progress`](bugs/cutover-drops-source-schema.md)
+- [The victim of a deadlock lost its savepoint](bugs/deadlock-victim-loses-savepoint.md)
+- [Deadlocks that one PostgreSQL does not have (K25)](bugs/deadlocks-without-cycle.md)
+- [Deferred checks ran when other parts were already prepared](bugs/deferred-check-inside-commit.md)
+- [A deferred trigger's writes fail a cross-shard COMMIT](bugs/deferred-trigger-fails-commit.md)
+- [Tables that a foreign key joins could not be sharded](bugs/django-recipe-fails-with-added-foreign-key.md)
+- [ON CONFLICT DO NOTHING locks an existing global key](bugs/do-nothing-locks-existing-key.md)
+- [A domain's sequence default made all later DDL fail](bugs/domain-default-stops-ddl.md)
+- [A binary value of a domain was decoded as the column's new type](bugs/domain-parameter-is-reinterpreted.md)
+- [A restored dump granted more, and replaced sequences by global IDs](bugs/dump-restores-other-privileges-and-ids.md)
+- [An election compared WAL positions of different terms](bugs/election-ignores-history.md)
+- [An election left a shard down](bugs/election-leaves-shard-down.md)
+- [A table that was hash-partitioned by an enum stopped every move](bugs/enum-hash-partitions-stop-moves.md)
+- [An escrow change was applied after the transaction's own DDL](bugs/escrow-after-own-ddl.md)
+- [An escrow UPDATE hid PostgreSQL's errors](bugs/escrow-hides-errors.md)
+- [Some statements neither applied an escrow reservation nor waited for it](bugs/escrow-missed-by-indirect-write.md)
+- [A write on several shards of an escrow table stalls commits](bugs/escrow-scatter-stalls-commits.md)
+- [A `backup create` that failed on a full disk could not be repeated](bugs/failed-backup-blocks-directory.md)
+- [A failed snapshot export gave other transactions `55000`](bugs/failed-export-ends-other-snapshots.md)
+- [Fences delayed statements on other rows](bugs/fence-too-wide.md)
+- [After `metadata force-start`, an older node served](bugs/forced-start-elects-old-node.md)
+- [A table of another schema made a function unusable](bugs/function-checked-against-other-schema.md)
+- [A function ran in the bucket of the wrong argument](bugs/function-key-argument.md)
+- [After a move, a running query's function found no rows](bugs/function-reads-deleted-rows.md)
+- [ON CONFLICT did not resolve a conflict on a generated global key](bugs/generated-key-conflict.md)
+- [A global index lost rows, or its feed stopped](bugs/global-index-loses-rows.md)
+- [Calls and operators that the analysis did not see](bugs/hidden-calls-and-operators.md)
+- [One ID server's IDs decreased across a replacement](bugs/id-order-after-replacement.md)
+- [Identity values decreased within one INSERT](bugs/identity-values-decrease.md)
+- [`import abort` dropped the cluster's own columns](bugs/import-abort-drops-existing-columns.md)
+- [An import changed generated values without notice](bugs/import-changes-generated-values.md)
+- [A TRUNCATE on the source failed an import's checksums](bugs/import-checksum-after-truncate.md)
+- [`import cutover` succeeded on a cluster that was restored to before it](bugs/import-cutover-after-restore.md)
+- [A cutover deadlocked with TRUNCATE on the source](bugs/import-cutover-deadlocks-with-truncate.md)
+- [A cutover missed a late schema change](bugs/import-cutover-misses-late-schema-change.md)
+- [A cutover missed late IDs and late changes of types](bugs/import-cutover-skips-checks.md)
+- [An import doubled backslashes](bugs/import-doubles-backslashes.md)
+- [An import made restricted tables readable (K19)](bugs/import-drops-privileges.md)
+- [An import gave a SECURITY DEFINER function more privileges](bugs/import-elevates-definer.md)
+- [An import could not follow a table with a domain over an enum](bugs/import-enum-domain.md)
+- [An import exposed the functions of a private schema](bugs/import-exposes-private-function.md)
+- [A failed cutover left the source read-only](bugs/import-failed-cutover-blocks-source.md)
+- [`import` and `shard add --attach` ignored a request for TLS](bugs/import-ignores-sslmode.md)
+- [An import included a skipped child table](bugs/import-includes-skipped-child.md)
+- [An import failed on an index whose function relies on the search path](bugs/import-index-search-path.md)
+- [An import lost non-ASCII keys of a LATIN1 source](bugs/import-latin1-source.md)
+- [An import accepted an `integer` foreign key to global IDs](bugs/import-narrow-foreign-key.md)
+- [An import did not mention the source's settings](bugs/import-omits-settings.md)
+- [An import omitted the privileges of TRUNCATE and `setval`](bugs/import-omits-truncate-privilege.md)
+- [An import failed on rows that had outlived a constraint](bugs/import-rejects-outlived-rows.md)
+- [An import called the overloads of the source's clients](bugs/import-resolves-client-names.md)
+- [A sequence started again at 1 after an import](bugs/import-shared-sequence-restarts.md)
+- [`skip` omitted tables of other schemas](bugs/import-skip-omits-other-schema.md)
+- [Skipping a table also dropped other objects of that name](bugs/import-skips-namesakes.md)
+- [`import start` was refused after `import abort`](bugs/import-start-fails-after-abort.md)
+- [A repeated `import start` copied rows twice](bugs/import-start-repeated-copies-rows-twice.md)
+- [An application user could change what `import abort` runs](bugs/import-steps-writable.md)
+- [Changes to a wide table stopped an import for good](bugs/import-stuck-after-wide-changes.md)
+- [An exclusion constraint stopped an import for good](bugs/import-stuck-on-exclusion-constraint.md)
+- [An imported user still wrote after its access was lowered](bugs/imported-grant-outlasts-demotion.md)
+- [A failed CREATE INDEX CONCURRENTLY left a hidden index](bugs/index-build-beside-join.md)
+- [After an agent's restart, a write to a partition was invisible through its parent](bugs/inherited-partition-write.md)
+- [An INSERT or COPY showed its parts](bugs/insert-in-parts.md)
+- [An INSERT failed on a dropped column that it did not name](bugs/insert-names-dropped-column.md)
+- [An INSERT of a global unique key needed the UPDATE privilege](bugs/insert-needs-update-privilege.md)
+- [An interrupted `shard add-standby` stopped the primary, or could not be repeated](bugs/interrupted-add-standby.md)
+- [A join delayed reference writes by 5 s](bugs/join-delays-reference-writes.md)
+- [A change of members failed a running write](bugs/join-fails-running-write.md)
+- [A joining shard got another schema, or none](bugs/join-replays-another-schema.md)
+- [A row took a global key that its statement freed too late](bugs/keys-freed-too-late.md)
+- [A killed restore could not be repeated](bugs/killed-restore-keeps-claims.md)
+- [One large message made other sessions' statements fail](bugs/large-message-refuses-others.md)
+- [A statement saw a later commit and missed an earlier one (K3)](bugs/later-commit-seen-alone.md)
+- [The later of two INSERTs of a global key can win (K13)](bugs/later-insert-wins.md)
+- [Statements that PostgreSQL rejects succeeded](bugs/lenient-statements.md)
+- [A queue's UPDATE pauses the commits on its table (open)](bugs/limited-lock-pauses-commits.md)
+- [Workers with LIMIT 2 FOR UPDATE stall each other](bugs/limited-lock-queue-deadlocks.md)
+- [LIMIT … FOR UPDATE returned a row that no snapshot gives](bugs/limited-lock-returns-replaced-row.md)
+- [LIMIT … FOR UPDATE skipped a row whose key changed](bugs/limited-lock-skips-row.md)
+- [Another local account could take an agent's socket (K18)](bugs/local-socket-of-another-user.md)
+- [`locale set` left a global index stale, and changed xml values](bugs/locale-set-changes-answers.md)
+- [`locale set` ran users' functions as the superuser (K17)](bugs/locale-set-runs-functions-as-superuser.md)
+- [A long DELETE of a self-referencing reference table failed](bugs/long-reference-delete-fails.md)
+- [A REPEATABLE READ lookup missed the transaction's own row](bugs/lookup-misses-own-row.md)
+- [A lost standby stopped its shard while no controller ran](bugs/lost-standby-without-controller.md)
+- [A query of 13 or more tables got `40001` beside one writer](bugs/many-tables-exhaust-attempts.md)
+- [After `shard remove`, a loss of the metadata disks stopped the cluster for good](bugs/metadata-loss-after-removal.md)
+- [A loss of the metadata disks brought back a removed standby (open)](bugs/metadata-loss-restores-removed-standby.md)
+- [A move's checksums had two gaps (K16)](bugs/move-checksum-gaps.md)
+- [A deadlock through a move's backend was never detected](bugs/move-hides-deadlock.md)
+- [Users' functions ran as the superuser](bugs/move-runs-function-as-superuser.md)
+- [Values changed on their way between shards](bugs/moved-values.md)
+- [After the upgrade, an archive with a now-forbidden parameter counted as damaged](bugs/old-archive-counts-as-damaged.md)
+- [Leads on old disks and attached servers](bugs/old-disk-leads.md)
+- [An old disk served because its witnesses were late or behind](bugs/old-disk-serves.md)
+- [Ordinary statements of ORMs were refused](bugs/orm-statements-refused.md)
+- [An outer join lost its unmatched rows](bugs/outer-join-loses-rows.md)
+- [Overload outlasted a slow shard (K20)](bugs/overload-outlasts-slow-shard.md)
+- [`pg_restore --jobs` omits a global index (open)](bugs/parallel-restore-omits-global-index.md)
+- [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bugs/parse-uses-outdated-types.md)
+- [A busy agent reported too few CPUs](bugs/pinned-agent-reports-few-cpus.md)
+- [A query with several statements reported 25P02 for a valid one](bugs/pipeline-reports-wrong-error.md)
+- [A primary had a promotable standby and no read lease](bugs/primary-without-lease.md)
+- [`locale set` failed with internal TLS, under root](bugs/private-file-owner-race.md)
+- [Pruning deleted the archive of a live shard](bugs/prune-deletes-joining-shard.md)
+- [A lock taken under READ ONLY was released before the commit](bugs/read-only-lock-released-early.md)
+- [A redirect after a long wait gave `53000`](bugs/redirect-after-long-wait.md)
+- [A valid UPDATE got `25P02` beside a cutover](bugs/redirected-write-gets-25p02.md)
+- [A reference table's foreign key action changed the rows that a move delivered](bugs/reference-action-changes-moved-rows.md)
+- [A trigger made the copies of a reference table differ](bugs/reference-copies-diverge-by-trigger.md)
+- [Two kinds of write left the copies of a reference table different](bugs/reference-copies-diverge.md)
+- [COPY into a reference table locked the whole table](bugs/reference-copy-locks-table.md)
+- [FOR UPDATE in a subquery locked a whole reference table](bugs/reference-subquery-locks-table.md)
+- [A reference write got 40001 beside unrelated DDL](bugs/reference-write-fails-beside-ddl.md)
+- [A reference write needs a privilege on the whole table](bugs/reference-write-needs-table-privilege.md)
+- [A reference write registered too few buckets](bugs/reference-write-registers-one-bucket.md)
+- [REINDEX deadlocked with writes, and REINDEX TABLE kept wrong claims](bugs/reindex-deadlocks-and-keeps-claims.md)
+- [REINDEX of a global key locked the tables of other schemas](bugs/reindex-locks-other-schemas.md)
+- [REINDEX CONCURRENTLY beside DDL left a key without its claim table](bugs/reindex-loses-claim-table.md)
+- [`shard remove` left DDL, transactions or backups stuck](bugs/removal-overlaps-joins-and-transactions.md)
+- [`shard remove` erased a shard that ZooKeeper had lost](bugs/remove-deletes-unlisted-shard.md)
+- [A statement's new child row was deleted with its parent](bugs/removed-parent-cascades.md)
+- [A removed server kept its WAL for the archive](bugs/removed-server-keeps-backup-slot.md)
+- [The repair of an old disk dropped the only copy of its values](bugs/repair-drops-copied-values.md)
+- [`accept-data-loss` left rows on the wrong shard](bugs/repair-keeps-misplaced-rows.md)
+- [`accept-data-loss` served the incomplete copy of a move](bugs/repair-serves-partial-move.md)
+- [REPEATABLE READ could never reuse a global key in a savepoint](bugs/repeatable-read-key-reuse-never-commits.md)
+- [Without root, reports starved and restarted their shard (K23)](bugs/report-priority-without-root.md)
+- [A rolling restart failed statements on a busy host (T5)](bugs/restart-fails-statements.md)
+- [`restart` ended ZooKeeper's quorum](bugs/restart-loses-metadata-quorum.md)
+- [A point from before `locale set` did not start](bugs/restore-before-locale-set.md)
+- [A restore had the former users and passwords](bugs/restore-has-former-users.md)
+- [Hosts could restore different points](bugs/restore-hosts-take-different-points.md)
+- [Restore points came from a disk that lacked commits](bugs/restore-point-of-refused-disk.md)
+- [A restored cluster took the number of an added ID server](bugs/restore-shares-added-id-server.md)
+- [A restore took a stale point after a clock correction](bugs/restore-takes-stale-point.md)
+- [A restored cluster does not serve after the loss of all metadata (open)](bugs/restored-cluster-needs-its-point.md)
+- [Wide rows and held cursors crashed the proxy](bugs/results-exhaust-proxy-memory.md)
+- [Rewriting a statement changed its outcome](bugs/rewritten-statement-differs.md)
+- [Running nodes ignored the routing table after a loss of metadata](bugs/routing-version-decreases.md)
+- [A row whose text exceeded 1 GB stopped its bucket's move](bugs/row-text-exceeds-limit.md)
+- [Waiters for one row made a shard reject everything (C2)](bugs/row-waiters-fill-shard.md)
+- [ROLLBACK TO undid writes from before its savepoint](bugs/savepoint-index-shift.md)
+- [Savepoints and locks differed from PostgreSQL's](bugs/savepoint-locks.md)
+- [SKIP LOCKED on several shards skipped a free row, or made its UPDATE wait](bugs/scattered-skip-locked.md)
+- [A schema change discards the savepoints of a waiting transaction (open)](bugs/schema-change-discards-savepoint.md)
+- [A moving bucket's second copy causes errors](bugs/second-copy-causes-errors.md)
+- [A sequence repeated a value after a crash](bugs/sequence-value-repeats.md)
+- [Bucket 0 never moved with thousands of sequences](bugs/sequences-stop-home-move.md)
+- [A SERIALIZABLE transaction took its snapshot late](bugs/serializable-snapshot-is-late.md)
+- [REPEATABLE READ always failed after two locks with different settings](bugs/setting-before-snapshot-import.md)
+- [Stored values depended on the wrong settings](bugs/settings-change-stored-values.md)
+- [A shared backend kept another client's state](bugs/shared-backend-state.md)
+- [A silent shard held statements forever, or failed reads that did not need it](bugs/silent-shard-waits.md)
+- [A trigger that skipped its row ran twice](bugs/skipped-insert-runs-trigger-twice.md)
+- [An upsert got 21000 for a row that its trigger skips](bugs/skipped-row-gets-21000.md)
+- [A write after a slow read of the same busy table never ended](bugs/slow-read-before-write-never-ends.md)
+- [A slow refresh of a busy listing never caught up (part of K21 and K23)](bugs/slow-refresh-never-catches-up.md)
+- [Five statements got another outcome than in PostgreSQL](bugs/small-client-differences.md)
+- [Five differences from PostgreSQL in the protocol](bugs/small-protocol-differences.md)
+- [DDL on one shard missed the rows after its transaction's snapshot](bugs/snapshot-ddl-misses-rows.md)
+- [REPEATABLE READ found no row by a global key after another session's DDL](bugs/snapshot-precedes-claims.md)
+- [Every event loop waited 3 s for a shard that had long been stopped](bugs/snapshot-waits-for-stopped-shard.md)
+- [MERGE and writes inside WITH showed their steps](bugs/split-writes.md)
+- [Clients decoded the wrong types after bucket 0 had moved](bugs/stale-type-oids-after-home-move.md)
+- [`add-standby` adopted a node that `remove-standby` then deleted](bugs/standby-adopted-during-removal.md)
+- [Any server with a standby's name acknowledged commits for it](bugs/standby-name-acknowledges.md)
+- [A standby that had followed a refused disk never rejoined](bugs/standby-of-refused-disk.md)
+- [A statement was repeated, or reported as not applied, after it had had an effect](bugs/statement-repeated-after-effect.md)
+- [EXECUTE and 'today' needed the home shard](bugs/statements-need-home-shard.md)
+- [Steady DDL restarted a move forever](bugs/steady-ddl-starves-move.md)
+- [A crash during a transaction with over 64 subtransactions stopped writes for 11 to 18 s](bugs/subtransactions-delay-recovery.md)
+- [The supervisor lost track of nodes, or never restarted one](bugs/supervisor-loses-nodes.md)
+- [A switchover failed REPEATABLE READ transactions](bugs/switchover-fails-repeatable-read.md)
+- [Two switchovers without a write marked a healthy shard as stale](bugs/switchover-refuses-healthy-shard.md)
+- [A cold start of TLS clients connected 171 of 430 in 40 s (K33)](bugs/tls-cold-start.md)
+- [SET CONSTRAINTS took the snapshot, and READ ONLY could fail the commit](bugs/transaction-modes.md)
+- [A move brought back truncated rows](bugs/truncate-twice-resurrects-rows.md)
+- [Two restores issued equal IDs (K4)](bugs/two-restores-issue-same-ids.md)
+- [An UPDATE that assigns a global key its own value deadlocks with an upsert](bugs/unchanged-key-deadlocks.md)
+- [SET UNLOGGED was accepted for a sequence](bugs/unlogged-sequence-repeats-values.md)
+- [Unsafe configurations started](bugs/unsafe-configuration.md)
+- [Four fixes had no test (K24)](bugs/untested-fixes.md)
+- [An untyped key was hashed as text](bugs/untyped-key-argument.md)
+- [Unusual global unique keys accepted duplicates](bugs/unusual-global-keys-accept-duplicates.md)
+- [DDL during an upgrade made a proxy refuse valid upserts](bugs/upgrade-drops-write-rules.md)
+- [A failover or a repeated `restart` during an upgrade stopped a shard](bugs/upgrade-promotes-old-agent.md)
+- [An upsert proposed another row's shard key](bugs/upsert-proposes-other-shard-key.md)
+- [An upsert acted on a move's copy beside the holder of its key](bugs/upsert-resolves-against-duplicate-copy.md)
+- [An upsert stored a row with another row's shard key](bugs/upsert-stores-other-shard-key.md)
+- [A subquery in an upsert saw the statement's earlier rows](bugs/upsert-subquery-sees-earlier-rows.md)
+- [An upsert during a move updated the outdated copy, and was lost](bugs/upsert-updates-outdated-copy.md)
+- [A server's setting could change what a function's names mean](bugs/variable-conflict-setting.md)
+- [A table with a virtual column could be neither restored nor imported](bugs/virtual-column-cannot-be-restored.md)
+- [Waiting statements blocked moves](bugs/waiting-statements-block-moves.md)
+- [A move's warm-up executed writes](bugs/warm-up-executes-writes.md)
+- [Tests that were weakened or did not run (T1 to T4)](bugs/weakened-tests.md)
+- [A WITH query ran again for each row](bugs/with-query-runs-for-each-row.md)
+- [A waiting write changes rows that were committed after it began (K6)](bugs/write-changes-later-rows.md)
+- [A write shared a commit although it ran triggers or deferred checks](bugs/write-shares-commit-through-cascade.md)
+- [A statement that wrote or locked saw half a transaction](bugs/write-step-sees-half-transaction.md)

@@ -48,7 +48,7 @@ So either B sees A's row, or A sees the revocation and runs the general path. De
 - A backup's restore point keeps the order of single-shard commits ([backups](backups.md)), so it has no row without its claim.
   `BackupTest` restores a point that was taken during such inserts and moves.
 
-An INSERT that can wait at a later index [locks its token first](bug-later-insert-wins.md).
+An INSERT that can wait at a later index [locks its token first](bugs/later-insert-wins.md).
 
 ## Measurements
 

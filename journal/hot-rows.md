@@ -39,7 +39,7 @@ lets one statement per row into PostgreSQL. That head waits there for the holder
 |---|---|---|
 | The queue tracks statements, not lock holders | A lock table in the agent | The agent cannot see every lock and release: other statements, zero matched rows, savepoints |
 | Only a transaction without a backend on the shard queues | All | It may hold the row itself, and would wait behind its own waiter |
-| A waiter is probed once, [by a locking query](bug-warm-up-executes-writes.md) with `lock_timeout` 1 ms and a rollback, when the head has run for 50 ms | Assume that it is blocked | PostgreSQL does not wait for a row that fails the other conditions. Assuming so gives false waits and false deadlocks |
+| A waiter is probed once, [by a locking query](bugs/warm-up-executes-writes.md) with `lock_timeout` 1 ms and a rollback, when the head has run for 50 ms | Assume that it is blocked | PostgreSQL does not wait for a row that fails the other conditions. Assuming so gives false waits and false deadlocks |
 | A waiter copies the head's edges in the wait graph | An edge to the head | The head would become a victim without ending the cycle, and so would each next head |
 | Autocommit waiters return to the batches when no transaction waits | Each runs alone | One conflict would leave a busy counter at one commit per statement |
 | Transactions queue before the bucket gate | After it | A cutover would have to drain the whole queue |

@@ -29,7 +29,7 @@ meets every copy.
   query first runs without its locking clause, and those keys are locked beforehand. Keys that appear only
   in the real run are locked afterwards.
 - A lock inside a subquery or a view cannot return its keys. Finding them by `xmax` fails for multixacts.
-  Such a statement takes EXCLUSIVE on every copy, which is exact but blocks more. A write's subquery with a LIMIT [avoids that](bug-reference-subquery-locks-table.md).
+  Such a statement takes EXCLUSIVE on every copy, which is exact but blocks more. A write's subquery with a LIMIT [avoids that](bugs/reference-subquery-locks-table.md).
 - A joining shard copies the table under a SHARE lock on the first member. Row locks do not conflict with
   that, so lockers and writers first take ROW EXCLUSIVE there.
 - With row locks, a write can reach a copy on which the previous writer is still prepared. An UPDATE would

@@ -9,7 +9,7 @@ To reproduce it, 430 clients connected at once to a cold RPC server that shared 
 | On the event loop | 24, 17, 23 | |
 | **On other threads, newest first, without closed connections** | 430, 430, 171 | 21, 25, over 40 |
 
-The three changes were not measured apart. The slow third run was probably [short of CPU](bug-tls-cold-start.md); the host had other load.
+The three changes were not measured apart. The slow third run was probably [short of CPU](bugs/tls-cold-start.md); the host had other load.
 
 | Not built | Reason |
 |---|---|

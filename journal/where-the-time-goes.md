@@ -67,7 +67,7 @@ A second cluster, on slower VMs, ran a build with counters and switches. With 14
 | Variant | Thousand ops/s | Cuts a second |
 |---|--:|--:|
 | Unchanged | 110 | About 200 |
-| Without the [check of commit order](bug-later-commit-seen-alone.md), which can give wrong answers | 214 | 0 |
+| Without the [check of commit order](bugs/later-commit-seen-alone.md), which can give wrong answers | 214 | 0 |
 | With it, 30 attempts at the cache before a cut, and no reuse of a cut's plan for pages | 99 | About 220 |
 | Without the check again | 205 | 0 |
 
@@ -85,10 +85,10 @@ The first guess was deep cursors, and the second that the order check alone stal
 | Hold only the acknowledgements of one listing's writes | Not built. A client could read such a write, write another shard, and a page could show only the second |
 | Read the shards twice, and compare the rows | Not built. A row that comes and goes between the reads escapes it |
 | Count only commits inside the page's range, from the caching agent's changes | Not built. It is exact, but needs a new message and a history of rows, and fails while leases lapse, as in these overloads |
-| Let a slow refresh catch up | [Built and kept](bug-slow-refresh-never-catches-up.md). A third cluster reached 521,000 ops/s and grew without an error, but its VMs were faster |
+| Let a slow refresh catch up | [Built and kept](bugs/slow-refresh-never-catches-up.md). A third cluster reached 521,000 ops/s and grew without an error, but its VMs were faster |
 
 That cluster still took about 160 cuts a second, half for pages that had waited at the cache and met a commit three times, and half for deep cursors. Its median write took 57 ms and its median read 8.
 **Those cuts, and the slowest VM for which each one waits, are what stands in the way now.**
 
-The runs found one other bug, which is [fixed](bug-redirect-after-long-wait.md).
+The runs found one other bug, which is [fixed](bugs/redirect-after-long-wait.md).
 In the cold phase, at least two shards were unavailable for some seconds, which caused the `53000` and `08007`. One of them missed its heartbeats for 3 s, on a VM that lost 48% of its CPU time.

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Schedules the saves of an agent's commit counters in ZooKeeper. The first commit after an idle
  * period waits for one, so that ZooKeeper detects every host snapshot that precedes an acknowledged
- * commit by more than {@link #MAX_MARK_AGE}. See journal/bug-old-disk-serves.md. Thread-safe.
+ * commit by more than {@link #MAX_MARK_AGE}. See journal/bugs/old-disk-serves.md. Thread-safe.
  */
 final class MetadataSaves {
   /** Twice the interval of the saves, so that a busy shard never waits. */

@@ -180,7 +180,7 @@ class SharedBackendTest extends AgentFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-shared-backend-state.md",
+      value = "journal/bugs/shared-backend-state.md",
       withExceptions = AssertionError.class)
   void changedSearchPathCausesNoErrorOnABusyShard() {
     shareBackends();

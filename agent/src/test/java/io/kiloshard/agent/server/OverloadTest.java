@@ -99,7 +99,7 @@ class OverloadTest extends AgentFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-row-waiters-fill-shard.md",
+      value = "journal/bugs/row-waiters-fill-shard.md",
       withExceptions = AssertionError.class)
   void everyWaiterForARowIsServed() throws SQLException {
     Participation holder = TestProxy.createTransaction();

@@ -113,7 +113,7 @@ class RestoreTest {
   /** Also runs the runbook's repair, whose failure is not the expected one. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-restored-cluster-needs-its-point.md",
+      value = "journal/bugs/restored-cluster-needs-its-point.md",
       withExceptions = RefusedIdentityException.class)
   void restoredClusterSurvivesTheLossOfAllMetadata() throws Exception {
     Path archive = copyArchive("archive");
@@ -414,7 +414,7 @@ class RestoreTest {
   /** Commit 593509b0 has recorded neither its archive's location nor its restores. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-two-restores-issue-same-ids.md",
+      value = "journal/bugs/two-restores-issue-same-ids.md",
       withExceptions = AssertionError.class)
   void restoresFromTwoCopiesOfAnOldArchiveHaveDifferentIdNumbers() throws Exception {
     tryRestore(copyArchive("archive"), "first");

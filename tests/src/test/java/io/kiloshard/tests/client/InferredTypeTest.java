@@ -200,7 +200,7 @@ class InferredTypeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-domain-parameter-is-reinterpreted.md",
+      value = "journal/bugs/domain-parameter-is-reinterpreted.md",
       withExceptions = AssertionError.class)
   void textValueKeepsItsDomain() throws SQLException {
     createDomainColumn();

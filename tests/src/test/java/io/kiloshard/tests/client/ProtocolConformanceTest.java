@@ -100,7 +100,7 @@ class ProtocolConformanceTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-small-protocol-differences.md",
+      value = "journal/bugs/small-protocol-differences.md",
       withExceptions = AssertionError.class)
   void unnamedPortalHasTheSnapshotOfItsBind() {
     repliesAsPostgresDoes(
@@ -116,7 +116,7 @@ class ProtocolConformanceTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-small-protocol-differences.md",
+      value = "journal/bugs/small-protocol-differences.md",
       withExceptions = AssertionError.class)
   void fetchIsParsedBeforeItsCursorExists() {
     repliesAsPostgresDoes("Parse f FETCH 2 later");
@@ -165,7 +165,7 @@ class ProtocolConformanceTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-small-protocol-differences.md",
+      value = "journal/bugs/small-protocol-differences.md",
       withExceptions = AssertionError.class)
   void preparedArrayLiteralKeepsTheSettingsOfItsPrepare() {
     repliesAsPostgresDoes(

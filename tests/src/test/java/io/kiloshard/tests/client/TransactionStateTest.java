@@ -122,7 +122,7 @@ class TransactionStateTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-cursor-state.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/bugs/cursor-state.md", withExceptions = AssertionError.class)
   void limitedLockingPortalSeesNoCommitAfterItsBind() throws SQLException {
     executeSql(connection, "CREATE TABLE state_notes (id int)");
     executeSql(rival, "BEGIN", "LOCK state_notes");
@@ -351,7 +351,7 @@ class TransactionStateTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-serializable-snapshot-is-late.md",
+      value = "journal/bugs/serializable-snapshot-is-late.md",
       withExceptions = AssertionError.class)
   void serializableBesideIdleExportersTakesItsSnapshotAtItsFirstQuery() throws SQLException {
     assertThat(readPriceBesideIdleExporters()).isOne();

@@ -27,7 +27,7 @@ import org.postgresql.PGConnection;
 
 class DdlTest {
   private static final String CONCURRENT_INDEX_JOURNAL =
-      "journal/bug-concurrent-index-blocks-writes.md";
+      "journal/bugs/concurrent-index-blocks-writes.md";
 
   private static TestCluster cluster;
   private static Connection first;

@@ -22,7 +22,7 @@ class SavepointBesideDdlTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-schema-change-discards-savepoint.md",
+      value = "journal/bugs/schema-change-discards-savepoint.md",
       withExceptions = SavepointLostException.class)
   void savepointOutlastsAStatementThatWaitedForASchemaChange() throws Exception {
     TestCluster cluster = TestCluster.getShared();

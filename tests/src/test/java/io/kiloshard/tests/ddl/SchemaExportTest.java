@@ -181,7 +181,7 @@ class SchemaExportTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-virtual-column-cannot-be-restored.md",
+      value = "journal/bugs/virtual-column-cannot-be-restored.md",
       withExceptions = SQLException.class)
   void restoredKeylessTableWithAVirtualColumnAcceptsDelete() throws SQLException {
     restoreKeylessVirtualTable("");
@@ -210,7 +210,7 @@ class SchemaExportTest {
    */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-parallel-restore-omits-global-index.md",
+      value = "journal/bugs/parallel-restore-omits-global-index.md",
       withExceptions = GlobalIndexRefusedException.class)
   void parallelRestoreKeepsAGlobalIndex(@TempDir Path directory) throws Exception {
     String dumpFile = directory.resolve("shop.dump").toString();

@@ -461,7 +461,7 @@ class EscrowTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-escrow-missed-by-indirect-write.md",
+      value = "journal/bugs/escrow-missed-by-indirect-write.md",
       withExceptions = AssertionError.class)
   void deleteThatAlsoCascadesToPartitionsWaitsForAReservation() throws SQLException {
     createParts();

@@ -183,7 +183,7 @@ class HostCrashTest {
   /** The snapshot precedes the commit by less than 2 s, so ZooKeeper may not have been told. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-disk-serves.md",
+      value = "journal/bugs/old-disk-serves.md",
       withExceptions = OldDiskServedException.class)
   void refusesSnapshotOfAWholeHost() throws Exception {
     Path oldCopy = OldDisks.copyDisk(cluster, "shard-0", ".old");

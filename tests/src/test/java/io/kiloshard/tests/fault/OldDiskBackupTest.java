@@ -96,7 +96,7 @@ class OldDiskBackupTest {
   @Test
   @Order(3)
   @ExpectedToFail(
-      value = "journal/bug-restore-point-of-refused-disk.md",
+      value = "journal/bugs/restore-point-of-refused-disk.md",
       withExceptions = CurrentDiskRefusedException.class)
   void servesTheCurrentDiskAfterARefusedRepair() throws Exception {
     createTable("orders");

@@ -111,7 +111,7 @@ class RestartErrorsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-crash-fails-transactions.md",
+      value = "journal/bugs/crash-fails-transactions.md",
       withExceptions = SQLException.class)
   void openTransactionOutlivesTheCrashOfItsShard() throws Exception {
     try (Connection connection = cluster.openConnection()) {

@@ -191,7 +191,7 @@ class WaitingWriteTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-write-changes-later-rows.md",
+      value = "journal/bugs/write-changes-later-rows.md",
       withExceptions = AssertionError.class)
   void limitedLockReturnsNoLaterRowOfTheSameShardKey() throws Exception {
     createOrders();
@@ -266,7 +266,7 @@ class WaitingWriteTest {
   /** A statement that PostgreSQL shows waiting for a row has its snapshot. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-write-changes-later-rows.md",
+      value = "journal/bugs/write-changes-later-rows.md",
       withExceptions = LaterRowException.class)
   void queuedWriteByUniqueKeyKeepsAReinsertedRow() throws Exception {
     if (runQueuedUpdateOfAReinsertedRow() != 0) {
@@ -531,7 +531,7 @@ class WaitingWriteTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unchanged-key-deadlocks.md",
+      value = "journal/bugs/unchanged-key-deadlocks.md",
       withExceptions = DeadlockException.class)
   void upsertOfAnUpdatedRowPassesAnUpsertInATransaction() throws Exception {
     checkUpsertBesideWaitingUpsert("BEGIN; %s; COMMIT");
@@ -564,7 +564,7 @@ class WaitingWriteTest {
   /** The query locks by shard, and under REPEATABLE READ cannot run again. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-deadlocks-without-cycle.md",
+      value = "journal/bugs/deadlocks-without-cycle.md",
       withExceptions = DeadlockException.class)
   void sortedQueryLocksInKeyOrderUnderRepeatableRead() throws Exception {
     String lock = "SELECT FROM savings WHERE id = %d FOR UPDATE";
@@ -820,7 +820,7 @@ class WaitingWriteTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-write-changes-later-rows.md",
+      value = "journal/bugs/write-changes-later-rows.md",
       withExceptions = AssertionError.class)
   void sortedLockKeepsTheOrderOfItsSnapshot() throws Exception {
     executeSql(
@@ -903,7 +903,7 @@ class WaitingWriteTest {
    */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-limited-lock-returns-replaced-row.md",
+      value = "journal/bugs/limited-lock-returns-replaced-row.md",
       withExceptions = LaterRowException.class)
   void limitedLockReturnsNoReplacementAfterRepeatedWaits() throws Exception {
     // Three suffice, unless validation also rejects an attempt.
@@ -972,7 +972,7 @@ class WaitingWriteTest {
   /** A worker that holds the first row needs the second one next, so the two would deadlock. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-limited-lock-queue-deadlocks.md",
+      value = "journal/bugs/limited-lock-queue-deadlocks.md",
       withExceptions = DeadlockException.class)
   void limitedLockHoldsNoSecondRowWhileItWaitsForTheFirst() throws Exception {
     executeSql(
@@ -998,7 +998,7 @@ class WaitingWriteTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-schema-change-discards-savepoint.md",
+      value = "journal/bugs/schema-change-discards-savepoint.md",
       withExceptions = AssertionError.class)
   void referenceInsertAfterAWriteSucceedsAfterASchemaChange() throws Exception {
     checkInsertBehindSchemaChange("reference = true");
@@ -1006,7 +1006,7 @@ class WaitingWriteTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-schema-change-discards-savepoint.md",
+      value = "journal/bugs/schema-change-discards-savepoint.md",
       withExceptions = AssertionError.class)
   void shardedInsertAfterAWriteSucceedsAfterASchemaChange() throws Exception {
     checkInsertBehindSchemaChange("shard_key = 'id'");

@@ -159,7 +159,7 @@ class WriteStepIsolationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-write-step-sees-half-transaction.md",
+      value = "journal/bugs/write-step-sees-half-transaction.md",
       withExceptions = SQLException.class)
   void writesAfterVolatileWriteOfAlwaysLockedRowFinish() throws Exception {
     checkWritesBesideLockedRow("SELECT", "random() < 2");
@@ -193,7 +193,7 @@ class WriteStepIsolationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-write-step-sees-half-transaction.md",
+      value = "journal/bugs/write-step-sees-half-transaction.md",
       withExceptions = LaterRowException.class)
   void writeAfterWaitingStepKeepsALaterRow() throws Exception {
     try (Connection holder = bank.openConnection(1)) {
@@ -247,7 +247,7 @@ class WriteStepIsolationTest {
   /** The statement must end, although no cut can hold the inserts for its first step. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-later-commit-seen-alone.md",
+      value = "journal/bugs/later-commit-seen-alone.md",
       withExceptions = AssertionError.class)
   void verySlowStatementSeesSteadyCommitsInOrder() throws Exception {
     checkOrderOfSteadyCommits(
@@ -297,7 +297,7 @@ class WriteStepIsolationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-slow-read-before-write-never-ends.md",
+      value = "journal/bugs/slow-read-before-write-never-ends.md",
       withExceptions = TimeoutException.class)
   void writeAfterAVerySlowReadEndsBesideInsertsThatItSelects() throws Exception {
     var lastKey = new AtomicLong(100_000);

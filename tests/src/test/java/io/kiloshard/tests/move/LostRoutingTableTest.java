@@ -129,7 +129,7 @@ class LostRoutingTableTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-metadata-loss-restores-removed-standby.md",
+      value = "journal/bugs/metadata-loss-restores-removed-standby.md",
       withExceptions = RemovedStandbyException.class)
   void outdatedCopyRestoresNoRemovedStandby() throws Exception {
     try (TestCluster cluster =

@@ -618,7 +618,7 @@ class SchemaChangeDuringMoveTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-upsert-updates-outdated-copy.md",
+      value = "journal/bugs/upsert-updates-outdated-copy.md",
       withExceptions = AssertionError.class)
   void skipsAConflictOfAnUnknownKeyWithAnOwnedRowBesideACopy() throws SQLException {
     String insert =

@@ -537,7 +537,7 @@ class UserExpressionMoveTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-stale-type-oids-after-home-move.md",
+      value = "journal/bugs/stale-type-oids-after-home-move.md",
       withExceptions = AssertionError.class)
   void newConnectionGetsTheEarlierTypeOids() throws Exception {
     createTypeWithDifferentOids();
@@ -691,7 +691,7 @@ class UserExpressionMoveTest {
   /** Steady writes of both kinds restart every attempt. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-reference-action-changes-moved-rows.md",
+      value = "journal/bugs/reference-action-changes-moved-rows.md",
       withExceptions = AssertionError.class)
   void attemptOutlastsADeleteThatOverlapsTheChangeOfAForeignKey() throws Exception {
     createCascadingTables();
@@ -710,7 +710,7 @@ class UserExpressionMoveTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-row-text-exceeds-limit.md",
+      value = "journal/bugs/row-text-exceeds-limit.md",
       withExceptions = AssertionError.class)
   void movesABitStringWhoseTextExceedsOneGigabyte() throws Exception {
     // The text has a character for each of the 13 * 83,886,080 bits.

@@ -20,7 +20,7 @@ import org.postgresql.util.PSQLException;
 /** The known differences from one PostgreSQL. Each test fails until its difference is removed. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class OpenDifferencesTest {
-  private static final String JOURNAL = "journal/bug-lenient-statements.md";
+  private static final String JOURNAL = "journal/bugs/lenient-statements.md";
 
   private final MirroredSchema schema =
       new MirroredSchema(TestCluster.getShared(), "open_differences");
@@ -62,7 +62,7 @@ class OpenDifferencesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-untyped-key-argument.md",
+      value = "journal/bugs/untyped-key-argument.md",
       withExceptions = AssertionError.class)
   void untypedIntegerKeyHasItsBucketBesideATextKey() throws SQLException {
     schema.executeOnBoth(
@@ -73,7 +73,7 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-split-writes.md", withExceptions = PSQLException.class)
+  @ExpectedToFail(value = "journal/bugs/split-writes.md", withExceptions = PSQLException.class)
   void skippedCallRaisesNoErrorBesideAWrite() throws SQLException {
     schema.executeOnBoth(
         "CREATE FUNCTION get_share(bigint) RETURNS int LANGUAGE sql STABLE AS 'SELECT 100 / amount FROM orders WHERE buyer_id = $1'");
@@ -100,7 +100,7 @@ class OpenDifferencesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-keys-freed-too-late.md",
+      value = "journal/bugs/keys-freed-too-late.md",
       withExceptions = AssertionError.class)
   void updateRejectsASwapByTheRowOfASubquery() throws SQLException, IOException {
     checkPairsOfRows(
@@ -109,7 +109,7 @@ class OpenDifferencesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-keys-freed-too-late.md",
+      value = "journal/bugs/keys-freed-too-late.md",
       withExceptions = AssertionError.class)
   void updateRejectsASwapByATrigger() throws SQLException, IOException {
     checkPairsOfRows(
@@ -120,7 +120,7 @@ class OpenDifferencesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-keys-freed-too-late.md",
+      value = "journal/bugs/keys-freed-too-late.md",
       withExceptions = AssertionError.class)
   void updateRejectsAKeyThatAnAfterTriggerFrees() throws SQLException, IOException {
     checkPairsOfRows(
@@ -133,7 +133,7 @@ class OpenDifferencesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-escrow-hides-errors.md",
+      value = "journal/bugs/escrow-hides-errors.md",
       withExceptions = AssertionError.class)
   void escrowUpdateReportsTheErrorOfAnIndexExpression() throws SQLException {
     Connection connection = schema.getClusterConnection();
@@ -152,7 +152,7 @@ class OpenDifferencesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-upsert-proposes-other-shard-key.md",
+      value = "journal/bugs/upsert-proposes-other-shard-key.md",
       withExceptions = AssertionError.class)
   void upsertOfSeveralRowsGeneratesColumnsFromTheProposedKeys() throws SQLException, IOException {
     schema.executeOnBoth(

@@ -122,7 +122,7 @@ class ReferenceLockTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-reference-subquery-locks-table.md",
+      value = "journal/bugs/reference-subquery-locks-table.md",
       withExceptions = AssertionError.class)
   void subqueryWithoutALimitLocksOnlyItsRows() throws SQLException {
     Sql.executeSql(
@@ -137,7 +137,7 @@ class ReferenceLockTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-reference-subquery-locks-table.md",
+      value = "journal/bugs/reference-subquery-locks-table.md",
       withExceptions = SQLException.class)
   void skipLockedSkipsTheLockOfAForeignKeyCheckOnAnyCopy() throws SQLException {
     Sql.executeSql(other, "SET lock_timeout = '1s'");
@@ -310,7 +310,7 @@ class ReferenceLockTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-long-reference-delete-fails.md",
+      value = "journal/bugs/long-reference-delete-fails.md",
       withExceptions = SQLException.class)
   void longDeleteByACharacterKeyIsOneStatementOnEachCopy() throws SQLException {
     longDeleteOfASelfReferencingTableIsOneStatementOnEachCopy("char(9)", "CASCADE");

@@ -56,7 +56,7 @@ class ViewPrivilegesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-reference-write-needs-table-privilege.md",
+      value = "journal/bugs/reference-write-needs-table-privilege.md",
       withExceptions = AssertionError.class)
   void columnPrivilegeAllowsAReferenceWrite() throws SQLException {
     Sql.executeSql(
@@ -71,7 +71,7 @@ class ViewPrivilegesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-reference-write-needs-table-privilege.md",
+      value = "journal/bugs/reference-write-needs-table-privilege.md",
       withExceptions = AssertionError.class)
   void columnPrivilegesAllowAReferenceUpsertWithAGeneratedKey() throws SQLException {
     Sql.executeSql(

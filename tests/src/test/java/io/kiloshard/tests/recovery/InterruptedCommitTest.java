@@ -209,7 +209,7 @@ class InterruptedCommitTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-acknowledged-transaction-stays-locked.md",
+      value = "journal/bugs/acknowledged-transaction-stays-locked.md",
       withExceptions = AssertionError.class)
   void rowsStayInUseWhileTheirDecisionShardIsDown() {
     var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Fills a new claim table while clients write its rows' table. Only the filling READ COMMITTED
  * transaction sees the claims, and it must keep all buckets from moving. Each pass claims the rows
  * that can have changed since the previous one began. The last runs under a table lock, and alone
- * decides whether two rows have one key. See journal/bug-concurrent-index-blocks-writes.md.
+ * decides whether two rows have one key. See journal/bugs/concurrent-index-blocks-writes.md.
  */
 public final class ConcurrentClaimFill {
   /** A pass with at most so many rows is short enough to run under the lock. */

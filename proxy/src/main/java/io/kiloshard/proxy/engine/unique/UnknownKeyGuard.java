@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks an INSERT whose ON CONFLICT has an arbiter with a value that the proxy cannot predict. The
  * shard's index then resolves the conflict against a row of any bucket, also one that the shard
- * does not own. See journal/bug-upsert-updates-outdated-copy.md.
+ * does not own. See journal/bugs/upsert-updates-outdated-copy.md.
  *
  * @param proposedBuckets those of the statement's rows, or all if one is unknown
  * @param earlierStates of their owners before the write, by shard ID
