@@ -24,10 +24,13 @@ public final class LocalTopology {
   private static final int PORT_RANGE = 2000;
 
   private static final String HOST = "127.0.0.1";
-  private static final int METADATA_NODE_COUNT = 3;
-  private static final int ID_SERVER_COUNT = 3;
-  private static final int CONTROLLER_COUNT = 2;
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** The numbers of the nodes that are not on the request path. */
+  public record ControlNodes(int idServerCount, int controllerCount, int metadataNodeCount) {
+    /** Tolerates the loss of one node of each role. */
+    public static final ControlNodes REDUNDANT = new ControlNodes(3, 2, 3);
+  }
 
   private final List<NodeConfig> nodes;
   private final List<String> reservedNames = new ArrayList<>();
@@ -42,12 +45,17 @@ public final class LocalTopology {
 
   /** Creates a topology with every node except the shards. */
   public static LocalTopology create(int firstPort, int proxyCount, int agentCount) {
+    return create(firstPort, proxyCount, agentCount, ControlNodes.REDUNDANT);
+  }
+
+  public static LocalTopology create(
+      int firstPort, int proxyCount, int agentCount, ControlNodes controlNodes) {
     var topology = new LocalTopology(List.of(), firstPort, firstPort + proxyCount);
     topology.addServices(Role.PROXY, proxyCount);
     topology.addServices(Role.AGENT, agentCount);
-    topology.addServices(Role.ID_SERVER, ID_SERVER_COUNT);
-    topology.addServices(Role.CONTROLLER, CONTROLLER_COUNT);
-    topology.addServices(Role.METADATA, METADATA_NODE_COUNT);
+    topology.addServices(Role.ID_SERVER, controlNodes.idServerCount());
+    topology.addServices(Role.CONTROLLER, controlNodes.controllerCount());
+    topology.addServices(Role.METADATA, controlNodes.metadataNodeCount());
     return topology;
   }
 

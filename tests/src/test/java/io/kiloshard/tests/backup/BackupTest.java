@@ -47,7 +47,7 @@ class BackupTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder()
+        TestCluster.builder().withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

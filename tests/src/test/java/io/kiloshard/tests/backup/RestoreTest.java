@@ -442,7 +442,7 @@ class RestoreTest {
   }
 
   private static TestCluster startCluster() {
-    return TestCluster.builder()
+    return TestCluster.builder().withRedundantControlNodes()
         .withShards(1)
         .withAgents(1)
         .withProxies(1)

@@ -55,7 +55,7 @@ class SecureClusterTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster =
-        TestCluster.builder()
+        TestCluster.builder().withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withStandbys(1)

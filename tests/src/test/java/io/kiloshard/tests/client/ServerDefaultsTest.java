@@ -34,7 +34,7 @@ class ServerDefaultsTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder()
+        TestCluster.builder().withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

@@ -34,7 +34,7 @@ class OldDiskBackupTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder()
+        TestCluster.builder().withRedundantControlNodes()
             .withShards(2)
             .withAgents(2)
             .withProxies(1)

@@ -1,6 +1,7 @@
 package io.kiloshard.tests.harness;
 
 import io.kiloshard.cli.local.LocalTopology;
+import io.kiloshard.cli.local.LocalTopology.ControlNodes;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
@@ -16,7 +17,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Configures a {@link TestCluster}: by default 4 shards, 2 agents, 2 proxies and no standby. */
+/**
+ * Configures a {@link TestCluster}: by default 4 shards, 2 agents, 2 proxies, no standby, and one
+ * ID server, controller and metadata node.
+ */
 public final class TestClusterBuilder {
   private final Map<Setting, String> settings =
       new HashMap<>(Map.of(Setting.AGENT_EVENT_LOOPS, "2"));
@@ -28,6 +32,7 @@ public final class TestClusterBuilder {
   private int agentCount = 2;
   private int proxyCount = 2;
   private int standbyCount;
+  private ControlNodes controlNodes = new ControlNodes(1, 1, 1);
 
   TestClusterBuilder() {}
 
@@ -48,6 +53,16 @@ public final class TestClusterBuilder {
 
   public TestClusterBuilder withStandbys(int count) {
     standbyCount = count;
+    return this;
+  }
+
+  /** Starts 3 ID servers, 2 controllers and 3 metadata nodes, as {@code kiloshard up} does. */
+  public TestClusterBuilder withRedundantControlNodes() {
+    return withControlNodes(ControlNodes.REDUNDANT);
+  }
+
+  public TestClusterBuilder withControlNodes(ControlNodes counts) {
+    controlNodes = counts;
     return this;
   }
 
@@ -76,7 +91,7 @@ public final class TestClusterBuilder {
     try {
       PortBlock ports = PortBlock.reserve();
       var cluster = new TestCluster(ports, Files.createTempDirectory("kiloshard-cluster"));
-      LocalTopology topology = LocalTopology.create(ports.getPort(0), proxyCount, agentCount);
+      LocalTopology topology = LocalTopology.create(ports.getPort(0), proxyCount, agentCount, controlNodes);
       for (int index = 0; index < shardCount; index++) {
         topology.addShard(standbyCount, false);
       }

@@ -47,7 +47,7 @@ class AdoptionTest {
     Path archive = directory.resolve("archive");
     Instant timeBeforeDelete;
     try (TestCluster cluster =
-        TestCluster.builder()
+        TestCluster.builder().withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

@@ -34,7 +34,7 @@ class InterruptedMembershipTest {
   @BeforeAll
   static void startCluster() throws SQLException {
     cluster =
-        TestCluster.builder()
+        TestCluster.builder().withRedundantControlNodes()
             .withShards(1)
             .withAgents(1)
             .withProxies(1)

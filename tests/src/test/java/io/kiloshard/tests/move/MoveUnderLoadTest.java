@@ -50,7 +50,7 @@ class MoveUnderLoadTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder()
+        TestCluster.builder().withRedundantControlNodes()
             .withShards(SHARD_COUNT)
             .withAgents(SHARD_COUNT)
             .withProxies(2)

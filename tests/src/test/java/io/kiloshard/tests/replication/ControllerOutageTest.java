@@ -15,7 +15,7 @@ class ControllerOutageTest {
   @Test
   void commitsAfterTheLossOfAStandbyWhileNoControllerRuns() throws Exception {
     try (TestCluster cluster =
-            TestCluster.builder()
+            TestCluster.builder().withRedundantControlNodes()
                 .withShards(1)
                 .withAgents(1)
                 .withStandbys(1)
