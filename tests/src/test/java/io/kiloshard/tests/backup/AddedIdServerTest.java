@@ -30,7 +30,12 @@ class AddedIdServerTest {
     try (PortBlock ports = PortBlock.reserve();
         TestCluster restored = empty.cluster()) {
       try (TestCluster original =
-          TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).start()) {
+          TestCluster.builder()
+              .withRedundantControlNodes()
+              .withShards(1)
+              .withAgents(1)
+              .withProxies(1)
+              .start()) {
         original.runCommand("backup", "create", "--to=" + archive);
         original.runCommand("backup", "stop");
         restored.runCommand(
@@ -73,7 +78,12 @@ class AddedIdServerTest {
       throws Exception {
     Path archive = directory.resolve("archive");
     try (TestCluster cluster =
-            TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).start();
+            TestCluster.builder()
+                .withRedundantControlNodes()
+                .withShards(1)
+                .withAgents(1)
+                .withProxies(1)
+                .start();
         MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
       Polling.waitUntil("all ceilings exist", () -> store.listRecords("id-ceilings").size() == 3);
       ClusterConfig config = cluster.getConfig();

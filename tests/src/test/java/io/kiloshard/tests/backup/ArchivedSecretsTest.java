@@ -24,7 +24,13 @@ class ArchivedSecretsTest {
   void archiveRestoresWithoutTheSecretsOfTheDataDirectory() throws Exception {
     Path archive = directory.resolve("archive");
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(1).withStandbys(1).withAgents(1).withProxies(1).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(1)
+            .withStandbys(1)
+            .withAgents(1)
+            .withProxies(1)
+            .start()) {
       Path shard = cluster.getDirectory().resolve("shard-0");
       assertThat(shard.resolve(Replication.PASSWORD_FILE)).exists();
       Files.writeString(shard.resolve("server.key"), "as with internal TLS");

@@ -47,7 +47,8 @@ class BackupTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

@@ -442,7 +442,8 @@ class RestoreTest {
   }
 
   private static TestCluster startCluster() {
-    return TestCluster.builder().withRedundantControlNodes()
+    return TestCluster.builder()
+        .withRedundantControlNodes()
         .withShards(1)
         .withAgents(1)
         .withProxies(1)

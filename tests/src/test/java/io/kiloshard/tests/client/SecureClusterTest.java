@@ -55,7 +55,8 @@ class SecureClusterTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withStandbys(1)

@@ -34,7 +34,8 @@ class ServerDefaultsTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

@@ -58,7 +58,13 @@ class FullDiskTest {
   void startCluster() throws Exception {
     var mountProbe = new ProcessBuilder("sh", "-c", "unshare --mount mount -t tmpfs tmpfs /tmp");
     assumeTrue(mountProbe.start().waitFor() == 0, "mounting is not permitted");
-    cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withAgents(1).withProxies(1).start();
+    cluster =
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(2)
+            .withAgents(1)
+            .withProxies(1)
+            .start();
     cluster.runCommand("down");
     var start = new ProcessBuilder("unshare", "--mount", "sh", "-c", MOUNT_AND_START, "sh");
     for (String nodeName : List.of("shard-0", "metadata-0", "id-server-0")) {

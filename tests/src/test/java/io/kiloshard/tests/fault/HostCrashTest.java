@@ -52,7 +52,8 @@ class HostCrashTest {
 
   @BeforeAll
   static void startCluster() throws SQLException {
-    cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
+    cluster =
+        TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
     try (Connection connection = cluster.openConnection()) {
       executeSql(
           connection,

@@ -19,7 +19,8 @@ class OldDiskAfterMoveTest {
   /** A source that forgot its release would be a second owner for proxies with stale routing. */
   @Test
   void refusesDiskThatLacksOnlyTheRelease() throws Exception {
-    try (TestCluster cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
+    try (TestCluster cluster =
+            TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(connection, "CREATE TABLE items (item bigint) WITH (shard_key = 'item')");
 
@@ -34,7 +35,8 @@ class OldDiskAfterMoveTest {
   void acceptedDiskAdoptsTheMovesThatItMissed() throws Exception {
     String countBucketRows = "SELECT count(*) FROM items WHERE kiloshard.get_bucket(item) = ";
     String insertRows = "INSERT INTO items SELECT generate_series(1, 10000)";
-    try (TestCluster cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
+    try (TestCluster cluster =
+            TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection, "CREATE TABLE items (item bigint) WITH (shard_key = 'item')", insertRows);
@@ -68,7 +70,8 @@ class OldDiskAfterMoveTest {
 
   @Test
   void repairRefusesTheIncompleteCopyOfAMove() throws Exception {
-    try (TestCluster cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
+    try (TestCluster cluster =
+            TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       long buyer =
           Sql.queryLong(
@@ -117,7 +120,8 @@ class OldDiskAfterMoveTest {
 
   @Test
   void repairChecksThePlacementWhileTheShardHasForeignRows() throws Exception {
-    try (TestCluster cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
+    try (TestCluster cluster =
+            TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection,

@@ -34,7 +34,8 @@ class OldDiskBackupTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(2)
             .withProxies(1)

@@ -15,7 +15,12 @@ class VerifyTest {
   @Test
   void keepsPromisesUnderFaultsAndMoves() {
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(3).withAgents(2).withProxies(2).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(3)
+            .withAgents(2)
+            .withProxies(2)
+            .start()) {
       CommandResult result =
           cluster.tryCommand(
               "bench",
@@ -62,7 +67,13 @@ class VerifyTest {
 
   private static void checkReplicatedCluster(int durationSeconds) {
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(2).withAgents(2).withProxies(2).withStandbys(1).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(2)
+            .withAgents(2)
+            .withProxies(2)
+            .withStandbys(1)
+            .start()) {
       CommandResult result =
           cluster.tryCommand(
               "bench",

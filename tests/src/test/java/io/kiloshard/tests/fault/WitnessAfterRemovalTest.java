@@ -13,7 +13,12 @@ class WitnessAfterRemovalTest {
   @Test
   void diskThatIsRefusedUnderAnotherShardsIdDoesNotReportForThatShard() throws Exception {
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(3).withAgents(3).withProxies(1).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(3)
+            .withAgents(3)
+            .withProxies(1)
+            .start()) {
       cluster.runCommand("shard", "remove", "shard-0");
       cluster.runCommand("down");
       int logOffset = cluster.readLog("agent-2").length();

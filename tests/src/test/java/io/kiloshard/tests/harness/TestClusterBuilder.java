@@ -91,7 +91,8 @@ public final class TestClusterBuilder {
     try {
       PortBlock ports = PortBlock.reserve();
       var cluster = new TestCluster(ports, Files.createTempDirectory("kiloshard-cluster"));
-      LocalTopology topology = LocalTopology.create(ports.getPort(0), proxyCount, agentCount, controlNodes);
+      LocalTopology topology =
+          LocalTopology.create(ports.getPort(0), proxyCount, agentCount, controlNodes);
       for (int index = 0; index < shardCount; index++) {
         topology.addShard(standbyCount, false);
       }

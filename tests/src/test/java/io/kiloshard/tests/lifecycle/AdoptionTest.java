@@ -47,7 +47,8 @@ class AdoptionTest {
     Path archive = directory.resolve("archive");
     Instant timeBeforeDelete;
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

@@ -38,7 +38,13 @@ class LifecycleTest {
 
   @BeforeAll
   static void startCluster() throws SQLException {
-    cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withAgents(1).withProxies(1).start();
+    cluster =
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(2)
+            .withAgents(1)
+            .withProxies(1)
+            .start();
     try (Connection connection = cluster.openConnection()) {
       executeSql(
           connection,

@@ -44,7 +44,8 @@ class RollingRestartTest {
             Files.readString(certificate) + Files.readString(directory.resolve("next.crt")));
     var tls =
         new TlsConfig(true, true, certificate.toString(), key.toString(), authorities.toString());
-    try (TestCluster cluster = TestCluster.builder().withRedundantControlNodes().withShards(3).withTls(tls).start()) {
+    try (TestCluster cluster =
+        TestCluster.builder().withRedundantControlNodes().withShards(3).withTls(tls).start()) {
       // The shards of agent-0 have no standby, and that of agent-1 has one.
       cluster.runCommand("shard", "add-standby", "shard-1");
       String oldPassword = cluster.getUser().password();
@@ -101,7 +102,12 @@ class RollingRestartTest {
   @Test
   void keepsTheQuorumAndHoldsStatementsForASlowAgent() throws Exception {
     try (TestCluster cluster =
-            TestCluster.builder().withRedundantControlNodes().withShards(2).withAgents(1).withProxies(1).start();
+            TestCluster.builder()
+                .withRedundantControlNodes()
+                .withShards(2)
+                .withAgents(1)
+                .withProxies(1)
+                .start();
         var load = TransferLoad.start(cluster, new Properties())) {
       long metadataPid = cluster.getPid("metadata-0");
       cluster.stopNode("metadata-2");
@@ -133,7 +139,12 @@ class RollingRestartTest {
   @Test
   void completesWhileSessionsHoldAndAwaitAnAdvisoryLock() throws Exception {
     try (TestCluster cluster =
-            TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).start();
+            TestCluster.builder()
+                .withRedundantControlNodes()
+                .withShards(1)
+                .withAgents(1)
+                .withProxies(1)
+                .start();
         var load = TransferLoad.start(cluster, new Properties());
         var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       var isStopped = new AtomicBoolean();

@@ -24,7 +24,13 @@ class SupervisorTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).start();
+    cluster =
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .start();
   }
 
   @AfterAll

@@ -34,7 +34,8 @@ class InterruptedMembershipTest {
   @BeforeAll
   static void startCluster() throws SQLException {
     cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(1)
             .withAgents(1)
             .withProxies(1)

@@ -32,7 +32,12 @@ class LostRoutingTableTest {
   @Test
   void commandsKeepAnAddedShardThatZooKeeperHasLost() throws IOException {
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .start()) {
       cluster.runCommand("shard", "add", "--no-rebalance");
       cluster.runCommand("bucket", "move", "7", "--to", "shard-1");
       deleteDisks(cluster, Role.METADATA, Role.CONTROLLER);
@@ -49,7 +54,12 @@ class LostRoutingTableTest {
   @Test
   void controllerRestoresTheTableAndTheBackupRequest(@TempDir Path archive) throws Exception {
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(2).withAgents(1).withProxies(1).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(2)
+            .withAgents(1)
+            .withProxies(1)
+            .start()) {
       try (Connection connection = cluster.openConnection()) {
         Sql.executeSql(
             connection,
@@ -79,7 +89,12 @@ class LostRoutingTableTest {
   void electsAnAddedStandbyThatZooKeeperHasLost(boolean hasOldCopy) throws Exception {
     String standbyName = "shard-0-standby-0";
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .start()) {
       Path tableFile =
           cluster.getConfig().getNodeDirectory("controller-0").resolve("routing-table.json");
       Polling.waitUntil("the table is saved", () -> Files.exists(tableFile));
@@ -112,7 +127,12 @@ class LostRoutingTableTest {
   @Test
   void keepsAStandbyThatTheConfigurationOfTheControllersLacks() throws Exception {
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .start()) {
       String oldConfig = Files.readString(cluster.getConfigFile());
       cluster.runCommand("shard", "add-standby", "shard-0");
       for (Path file : listTableFiles(cluster)) {
@@ -133,7 +153,13 @@ class LostRoutingTableTest {
       withExceptions = RemovedStandbyException.class)
   void outdatedCopyRestoresNoRemovedStandby() throws Exception {
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).withStandbys(2).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .withStandbys(2)
+            .start()) {
       String oldTable = waitForTableCopy(cluster, "shard-0");
       try (Connection connection = cluster.openConnection()) {
         Sql.executeSql(connection, "CREATE TABLE notes (id int)", "INSERT INTO notes VALUES (1)");
@@ -157,7 +183,13 @@ class LostRoutingTableTest {
   void removesAFormerPrimaryThatOnlyAnOutdatedCopyHas() throws Exception {
     String standbyName = "shard-0-standby-0";
     try (TestCluster cluster =
-        TestCluster.builder().withRedundantControlNodes().withShards(1).withAgents(1).withProxies(1).withStandbys(1).start()) {
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .withStandbys(1)
+            .start()) {
       cluster.runCommand("shard", "switchover", "shard-0");
       String oldTable = waitForTableCopy(cluster, standbyName);
       Polling.waitUntil(

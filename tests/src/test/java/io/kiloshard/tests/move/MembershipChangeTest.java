@@ -18,7 +18,8 @@ import org.postgresql.copy.CopyIn;
 class MembershipChangeTest {
   @Test
   void keepsPlansValidAndStillWritesTheNewReferenceCopy() throws Exception {
-    try (TestCluster cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(2).start();
+    try (TestCluster cluster =
+            TestCluster.builder().withRedundantControlNodes().withShards(2).withProxies(2).start();
         // The controller changes the members through proxy 0, so proxy 1 is not told.
         Connection connection = cluster.openConnection(1)) {
       Sql.executeSql(

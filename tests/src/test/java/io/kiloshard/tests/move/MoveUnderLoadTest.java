@@ -50,7 +50,8 @@ class MoveUnderLoadTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(SHARD_COUNT)
             .withAgents(SHARD_COUNT)
             .withProxies(2)

@@ -20,7 +20,13 @@ class IdServerRestartTest {
   @Test
   @Timeout(300)
   void idsIncreaseWithinStatementThatLosesServerWithLaterIds() throws Exception {
-    try (var cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withAgents(1).withProxies(1).start();
+    try (var cluster =
+            TestCluster.builder()
+                .withRedundantControlNodes()
+                .withShards(2)
+                .withAgents(1)
+                .withProxies(1)
+                .start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection,
@@ -66,7 +72,13 @@ class IdServerRestartTest {
   @Timeout(300)
   void insertsGetNoIdTwiceWhenIssuingReturnsToFirstServer() throws Exception {
     List<Long> ids = new ArrayList<>();
-    try (var cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withAgents(1).withProxies(1).start();
+    try (var cluster =
+            TestCluster.builder()
+                .withRedundantControlNodes()
+                .withShards(2)
+                .withAgents(1)
+                .withProxies(1)
+                .start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection,

@@ -15,7 +15,8 @@ class ControllerOutageTest {
   @Test
   void commitsAfterTheLossOfAStandbyWhileNoControllerRuns() throws Exception {
     try (TestCluster cluster =
-            TestCluster.builder().withRedundantControlNodes()
+            TestCluster.builder()
+                .withRedundantControlNodes()
                 .withShards(1)
                 .withAgents(1)
                 .withStandbys(1)

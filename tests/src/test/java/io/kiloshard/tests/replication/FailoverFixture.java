@@ -25,7 +25,12 @@ abstract class FailoverFixture {
   }
 
   void startCluster(int standbyCount) throws Exception {
-    cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withStandbys(standbyCount).start();
+    cluster =
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(2)
+            .withStandbys(standbyCount)
+            .start();
     load = new CounterLoad(cluster);
     load.verifyProgress("start");
   }

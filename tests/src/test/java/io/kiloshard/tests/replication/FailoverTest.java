@@ -50,7 +50,8 @@ class FailoverTest extends FailoverFixture {
   @Test
   void pagesThatWaitedForAFailoverDoNotQueryEveryShard() throws Exception {
     cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(4)
             .withAgents(4)
             .withStandbys(1)

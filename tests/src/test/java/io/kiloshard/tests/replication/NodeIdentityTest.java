@@ -53,7 +53,13 @@ class NodeIdentityTest {
 
   @BeforeAll
   static void startCluster() throws SQLException {
-    cluster = TestCluster.builder().withRedundantControlNodes().withShards(2).withStandbys(1).withProxies(1).start();
+    cluster =
+        TestCluster.builder()
+            .withRedundantControlNodes()
+            .withShards(2)
+            .withStandbys(1)
+            .withProxies(1)
+            .start();
     try (Connection connection = cluster.openConnection()) {
       executeSql(
           connection,

@@ -17,7 +17,8 @@ class TlsFailoverTest extends FailoverFixture {
   @Test
   void replacesASilentPrimaryAfterOneTimeout(@TempDir Path directory) throws Exception {
     cluster =
-        TestCluster.builder().withRedundantControlNodes()
+        TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withStandbys(1)
             .withTls(TestCertificates.createCertificate(directory, "host"))
