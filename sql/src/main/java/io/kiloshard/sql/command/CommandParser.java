@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Recognizes transaction, setting, prepared-statement and cursor commands. */
 public final class CommandParser {
+  static final String NOTIFY_HINT = "Poll an outbox table, and delete each row that has been delivered. IDs are not in commit order, so polling above the last ID skips rows.";
+
   private CommandParser() {}
 
   /** Parses one statement. Returns null if it is not a {@link Command}. */
@@ -69,7 +71,7 @@ public final class CommandParser {
       }
       case "listen", "notify" ->
           throw SqlException.unsupported(
-              "LISTEN and NOTIFY are not supported", "Poll a table, or use a message broker.");
+              "LISTEN and NOTIFY are not supported", NOTIFY_HINT);
       default -> null;
     };
   }

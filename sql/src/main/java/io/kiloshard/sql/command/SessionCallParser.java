@@ -28,7 +28,7 @@ public final class SessionCallParser {
           Map.entry("currval", "Use INSERT ... RETURNING."),
           Map.entry("lastval", "Use INSERT ... RETURNING."),
           Map.entry("setseed", "Generate seeded random values in the application."),
-          Map.entry("pg_notify", "Poll a table, or use a message broker."),
+          Map.entry("pg_notify", CommandParser.NOTIFY_HINT),
           Map.entry("pg_export_snapshot", "Read through a single connection."),
           Map.entry("inet_client_addr", "Use the command: kiloshard query list."),
           Map.entry("inet_client_port", "Use the command: kiloshard query list."),
