@@ -18,6 +18,7 @@
     <module>core</module>
     <module>protocol</module>
     <module>pgwire</module>
+    <module>replication</module>
     <module>sql</module>
     <module>metadata</module>
     <module>id</module>

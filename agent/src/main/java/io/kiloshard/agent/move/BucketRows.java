@@ -1,13 +1,10 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +14,10 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
 
 /** Identifies the rows that belong to buckets. */
-public final class BucketRows {
+final class BucketRows {
   /** Matches the rows of pg_constraint whose action updates the referencing row. */
   static final String UPDATING_FOREIGN_KEY_CONDITION =
       "(confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd'))";
-
-  /** A table and its partitions, in each of which a range of pages selects rows. */
-  private static final String PARTITIONS_SQL =
-      "CAST(? AS regclass) root, LATERAL (SELECT root UNION SELECT relid FROM pg_catalog.pg_partition_tree(root)) tree(relid)";
 
   private BucketRows() {}
 
@@ -42,40 +35,6 @@ public final class BucketRows {
   /** Returns the FROM and WHERE clauses that select the rows, with the alias {@code t}. */
   static String formatSelection(Table table, BucketSet buckets) {
     return "FROM " + table.name().toSql() + " t WHERE " + table.formatBucketCondition("t", buckets);
-  }
-
-  public static long countPages(Connection connection, TableName table) throws SQLException {
-    return Queries.queryValue(
-        connection,
-        Long.class,
-        "SELECT coalesce(max(pg_catalog.pg_relation_size(relid)), 0) / current_setting('block_size')::int FROM "
-            + PARTITIONS_SQL,
-        table.toSql());
-  }
-
-  static boolean hasToastedValues(Connection connection, TableName table) throws SQLException {
-    return Queries.queryValue(
-        connection,
-        Boolean.class,
-        "SELECT EXISTS (SELECT FROM "
-            + PARTITIONS_SQL
-            + ", pg_catalog.pg_class c WHERE c.oid = relid AND pg_catalog.pg_relation_size(c.reltoastrelid) > 0)",
-        table.toSql());
-  }
-
-  /** The result changes when a rewrite gives the rows of {@code table} other pages. */
-  static long queryFileNode(Connection connection, TableName table) throws SQLException {
-    return Queries.queryValue(
-        connection,
-        Long.class,
-        "SELECT coalesce(sum(pg_catalog.pg_relation_filenode(relid)::int8), 0)::int8 FROM "
-            + PARTITIONS_SQL,
-        table.toSql());
-  }
-
-  /** Returns a condition to append to {@link #formatSelection}. {@code endPage} is exclusive. */
-  public static String formatPageRange(long startPage, long endPage) {
-    return " AND ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(startPage, endPage);
   }
 
   /** Computes a row's bucket. A primary key contains the routing ID or the shard key. */

@@ -1,12 +1,12 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.move.TableChecksums.Difference;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.shard.MoveAttempt;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -27,8 +27,8 @@ record CopyVerifier(
     MoveAttempt attempt,
     MovePeers peers,
     Connection source,
-    ChangeStream changes,
-    ChangeDecoder decoder,
+    MoveStream changes,
+    ChangeTranslator translator,
     ImportWriter writer,
     Function<List<MovingTable>, TableChecksums> checksumFactory) {
   private static final int MAX_LOCK_TRY_COUNT = 30;
@@ -38,13 +38,13 @@ record CopyVerifier(
   private static final Set<String> LOCK_SQL_STATES = Set.of("57014", "25P03", "40P01");
 
   void verifyCopy() throws SQLException, InterruptedException, ExecutionException {
-    long actionCount = decoder.getReferenceActionCount();
+    long actionCount = translator.getReferenceActionCount();
     List<Difference> differences;
     try (Connection target = writer.openConnection()) {
       differences =
           changes.catchUp(
               () -> {
-                decoder.beginVerification(changes.hasDeferredChanges());
+                translator.beginVerification(changes.hasDeferredChanges());
                 return checksumFactory
                     .apply(listComparableTables())
                     .findDifferences(source, target);
@@ -56,7 +56,7 @@ record CopyVerifier(
     // This also detects a schema change as the cause.
     changes.catchUp();
     // A reference table's foreign key action changes the target independently of the stream.
-    if (decoder.getReferenceActionCount() > actionCount
+    if (translator.getReferenceActionCount() > actionCount
         && differences.stream()
             .allMatch(difference -> difference.moving().followsReferenceTable())) {
       differences =
@@ -74,12 +74,12 @@ record CopyVerifier(
    */
   private List<MovingTable> listComparableTables() {
     List<TableName> outboxes =
-        decoder.listTables().stream()
+        translator.listTables().stream()
             .filter(MovingTable::followsReferenceTable)
             .flatMap(moving -> moving.table().globalIndexes().stream())
             .map(GlobalIndex::deriveOutboxName)
             .toList();
-    return decoder.listTables().stream()
+    return translator.listTables().stream()
         .filter(moving -> !outboxes.contains(moving.table().name()))
         .toList();
   }
@@ -109,7 +109,7 @@ record CopyVerifier(
     // Writers lock the first member before the others, so any other order deadlocks with them.
     List<Integer> shardIds =
         Stream.of(
-                decoder.getCatalog().shardIds().getFirst(),
+                translator.getCatalog().shardIds().getFirst(),
                 attempt.sourceShardId(),
                 attempt.targetShardId())
             .distinct()
@@ -143,7 +143,7 @@ record CopyVerifier(
 
   private void lockReferenceTables(Connection connection) throws SQLException {
     List<String> names =
-        decoder.getCatalog().tables().stream()
+        translator.getCatalog().tables().stream()
             .filter(table -> table.kind() == Table.Kind.REFERENCE && table.hasCascades())
             .map(table -> table.name().toSql())
             .toList();

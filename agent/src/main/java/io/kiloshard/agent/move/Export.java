@@ -13,6 +13,7 @@ import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.move.BucketReport.Phase;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.MoveAttempt;
+import io.kiloshard.replication.TransferSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -128,23 +129,23 @@ final class Export {
       TransferSettings.applyMoverSettings(source);
       source.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       source.setAutoCommit(false);
-      var decoder = new ChangeDecoder(baseVersion, attempt.buckets(), this::describeChangedTables);
-      var changes =
-          new ChangeStream(runtime, replication, source, attempt.buckets(), decoder, writer);
+      var translator =
+          new ChangeTranslator(baseVersion, attempt.buckets(), this::describeChangedTables);
       beginWait("write transactions that are open or prepared on the source must end first");
-      changes.createSlot();
+      var changes =
+          new MoveStream(runtime, replication, source, attempt.buckets(), translator, writer);
       currentWait = null;
       // The stream has exactly the catalog changes that this snapshot lacks.
       Catalog catalog = ShardSchema.readCatalog(source);
-      decoder.adoptCatalog(catalog);
+      translator.adoptCatalog(catalog);
       PartitionRoots roots = PartitionRoots.queryRoots(source, catalog);
-      decoder.setPartitionRoots(roots);
+      translator.setPartitionRoots(roots);
       List<MovingTable> tables =
           MovingTable.describeTables(
               source,
               catalog,
               roots.replacePartitions(catalog, BucketRows.listTables(catalog, attempt.buckets())));
-      decoder.addTables(tables);
+      translator.addTables(tables);
 
       phase = Phase.COPYING;
       Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, null, writer);
@@ -154,7 +155,7 @@ final class Export {
               peers,
               source,
               changes,
-              decoder,
+              translator,
               writer,
               compared ->
                   new TableChecksums(
@@ -168,7 +169,7 @@ final class Export {
       peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));
       phase = Phase.STREAMING;
       try (var sequences = new SequenceCopier(runtime, writer)) {
-        Cutover.run(new CutoverSteps(changes, decoder, writer, sequences));
+        Cutover.run(new CutoverSteps(changes, translator, writer, sequences));
       }
     }
   }
@@ -199,8 +200,8 @@ final class Export {
   }
 
   private final class CutoverSteps implements Cutover.Steps {
-    private final ChangeStream changes;
-    private final ChangeDecoder decoder;
+    private final MoveStream changes;
+    private final ChangeTranslator translator;
     private final ImportWriter writer;
     private final SequenceCopier sequences;
     private final ShardPublisher publisher = runtime.getService(ShardPublisher.class);
@@ -211,12 +212,12 @@ final class Export {
     private @Nullable CompletableFuture<Void> leaseReplacement;
 
     CutoverSteps(
-        ChangeStream changes,
-        ChangeDecoder decoder,
+        MoveStream changes,
+        ChangeTranslator translator,
         ImportWriter writer,
         SequenceCopier sequences) {
       this.sequences = sequences;
-      this.decoder = decoder;
+      this.translator = translator;
       this.changes = changes;
       this.writer = writer;
     }
@@ -282,7 +283,7 @@ final class Export {
     @Override
     public boolean sealHold() {
       // DDL writes every bucket, so the version cannot change while the drained hold is intact.
-      if (runtime.getCatalog().version() != decoder.getCatalog().version()) {
+      if (runtime.getCatalog().version() != translator.getCatalog().version()) {
         throw createSchemaChangeError();
       }
       beginWait(

@@ -1,7 +1,8 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.replication.TablePages;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -29,7 +30,7 @@ record LargeRows(Connection source, MovingTable moving) {
   /** Tests whether the table can have a large row. A {@code false} saves a scan for them. */
   boolean mayExist() throws SQLException {
     return !moving.stringColumns().isEmpty()
-        && BucketRows.hasToastedValues(source, moving.table().name());
+        && TablePages.hasToastedValues(source, moving.table().name());
   }
 
   /** Returns the condition for a large row, with the alias {@code t}. It is never null. */

@@ -1,13 +1,15 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.ReplicaIdentityErrors;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.replication.TablePages;
+import io.kiloshard.replication.TransferSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -169,19 +171,19 @@ final class RowCleaner {
       throws SQLException, InterruptedException {
     String deleteSql =
         "DELETE " + BucketRows.formatSelection(table, buckets) + " AND " + catalogCondition;
-    long fileNode = BucketRows.queryFileNode(connection, table.name());
-    long pageCount = BucketRows.countPages(connection, table.name());
+    long fileNode = TablePages.queryFileNode(connection, table.name());
+    long pageCount = TablePages.countPages(connection, table.name());
     for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
       long startNanos = System.nanoTime();
       executeDelete(
-          connection, deleteSql + BucketRows.formatPageRange(end - PAGES_PER_STATEMENT, end));
+          connection, deleteSql + TablePages.formatPageRange(end - PAGES_PER_STATEMENT, end));
       throttle.sleepAfterDeletion(System.nanoTime() - startNanos);
     }
     long startPage =
         hasUpdatingForeignKey(connection, table) ? 0 : Math.max(0, pageCount - PAGES_PER_STATEMENT);
     executeDelete(connection, deleteSql + " AND ctid >= '(%d,0)'".formatted(startPage));
     // A table rewrite may have moved rows to pages that were already scanned.
-    if (BucketRows.queryFileNode(connection, table.name()) != fileNode) {
+    if (TablePages.queryFileNode(connection, table.name()) != fileNode) {
       deleteRows(connection, catalogCondition, table, buckets, throttle);
     }
   }

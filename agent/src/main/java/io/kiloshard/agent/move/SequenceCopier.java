@@ -1,7 +1,8 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.replication.SequencePositions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;

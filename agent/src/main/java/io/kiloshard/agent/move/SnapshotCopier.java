@@ -4,6 +4,9 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.replication.ChangedRows;
+import io.kiloshard.replication.RowCopier;
+import io.kiloshard.replication.TablePages;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,7 +26,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** Copies the rows of an attempt's buckets as of one snapshot, with one scan for each table. */
@@ -139,20 +141,20 @@ final class SnapshotCopier {
       source.rollback(start);
     } else {
       TableName name = moving.table().name();
-      long fileNode = BucketRows.queryFileNode(source, name);
-      long pageCount = BucketRows.countPages(source, name);
+      long fileNode = TablePages.queryFileNode(source, name);
+      long pageCount = TablePages.countPages(source, name);
       for (long page = 0; page < pageCount; page += PAGES_PER_STATEMENT) {
         readRows(
             source,
             moving,
-            BucketRows.formatPageRange(page, page + PAGES_PER_STATEMENT),
+            TablePages.formatPageRange(page, page + PAGES_PER_STATEMENT),
             mayHaveLargeRows,
             writer,
             executor);
         source.rollback(start);
         writeBatches(moving, BATCH_BYTES, writer, executor);
       }
-      if (BucketRows.queryFileNode(source, name) != fileNode) {
+      if (TablePages.queryFileNode(source, name) != fileNode) {
         throw new SQLException("table " + name + " was rewritten during its copy");
       }
     }
@@ -178,13 +180,9 @@ final class SnapshotCopier {
       selection += " AND NOT " + largeRows.formatCondition();
     }
     CopyOut rows =
-        source
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyOut(
-                "COPY (SELECT %s %s) TO STDOUT"
-                    .formatted(
-                        moving.formatExactValues(moving.listCopiedColumnNames()), selection));
+        RowCopier.startCopy(
+            source,
+            "SELECT " + moving.formatExactValues(moving.listCopiedColumnNames()) + " " + selection);
     for (byte[] row = rows.readFromCopy(); row != null; row = rows.readFromCopy()) {
       bufferedRows.add(row);
       bufferedBytes += row.length;

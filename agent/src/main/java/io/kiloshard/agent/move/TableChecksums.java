@@ -1,6 +1,8 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.replication.Checksum;
+import io.kiloshard.replication.TablePages;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -82,11 +84,11 @@ record TableChecksums(
       throws SQLException, InterruptedException {
     String values = moving.formatChecksumValues();
     String selection = BucketRows.formatSelection(moving.table(), buckets);
-    long pageCount = BucketRows.countPages(connection, moving.table().name());
+    long pageCount = TablePages.countPages(connection, moving.table().name());
     Checksum total = Checksum.EMPTY;
     for (long startPage = 0; startPage < pageCount; startPage += PAGES_PER_STATEMENT) {
       long startNanos = System.nanoTime();
-      String range = BucketRows.formatPageRange(startPage, startPage + PAGES_PER_STATEMENT);
+      String range = TablePages.formatPageRange(startPage, startPage + PAGES_PER_STATEMENT);
       total = total.add(Checksum.queryChecksum(connection, values, selection + range));
       if (pageCount > PAGES_PER_STATEMENT) {
         if (start != null) {

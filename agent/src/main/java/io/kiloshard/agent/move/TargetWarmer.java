@@ -2,9 +2,9 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendProfile;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.AgentLoad;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

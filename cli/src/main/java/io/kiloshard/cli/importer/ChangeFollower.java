@@ -1,22 +1,21 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.agent.move.ChangedRows;
-import io.kiloshard.agent.move.PublishedRelation;
-import io.kiloshard.agent.move.SourceSnapshot;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlState;
-import io.netty.buffer.ByteBuf;
+import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.replication.ChangeDecoder;
+import io.kiloshard.replication.ChangeEvent;
+import io.kiloshard.replication.ChangedRows;
+import io.kiloshard.replication.PublishedRelation;
+import io.kiloshard.replication.SourceSnapshot;
 import io.netty.buffer.Unpooled;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
@@ -55,7 +54,6 @@ final class ChangeFollower implements AutoCloseable {
 
   /** The changes that one round has decoded. */
   private static final class Batch {
-    final Map<Integer, PublishedRelation> relations = new HashMap<>();
     final Map<SourceTable, ChangedRows> changedRows = new LinkedHashMap<>();
     int messageCount;
 
@@ -179,36 +177,22 @@ final class ChangeFollower implements AutoCloseable {
       Connection decoder, SourceSnapshot snapshot, String endLsn, int changeLimit)
       throws SQLException {
     var batch = new Batch();
+    var changes = new ChangeDecoder();
     try (PreparedStatement statement = decoder.prepareStatement(PEEK_SQL)) {
       statement.setString(1, endLsn);
       statement.setInt(2, changeLimit);
       statement.setFetchSize(1000);
       for (ResultSet row = statement.executeQuery(); row.next(); batch.messageCount++) {
-        ByteBuf message = Unpooled.wrappedBuffer(row.getBytes(2));
-        switch (message.readByte()) {
-          case 'B' ->
-              batch.hasInvisibleCommit |=
-                  !snapshot.seesTransaction(message.getInt(1 + 2 * Long.BYTES));
-          case 'C' ->
+        switch (changes.decodeMessage(Unpooled.wrappedBuffer(row.getBytes(2)))) {
+          case ChangeEvent.Begin(int transactionId) ->
+              batch.hasInvisibleCommit |= !snapshot.seesTransaction(transactionId);
+          case ChangeEvent.Commit _ ->
               batch.appliedLsn = batch.hasInvisibleCommit ? batch.appliedLsn : row.getString(1);
-          case 'R' -> {
-            PublishedRelation relation = PublishedRelation.readRelation(message);
-            batch.relations.put(relation.oid(), relation);
-          }
-          case 'I', 'U', 'D' -> {
-            PublishedRelation relation =
-                Objects.requireNonNull(batch.relations.get(message.readInt()));
-            getChangedRows(batch, relation).addRows(relation.readRows(message));
-          }
-          case 'T' -> {
-            int tableCount = message.readInt();
-            message.skipBytes(1);
-            for (int index = 0; index < tableCount; index++) {
-              getChangedRows(batch, Objects.requireNonNull(batch.relations.get(message.readInt())))
-                  .addAllRows();
-            }
-          }
-          default -> {}
+          case ChangeEvent.RowChange change ->
+              getChangedRows(batch, change.relation()).addRows(change);
+          case ChangeEvent.Truncate(List<PublishedRelation> relations) ->
+              relations.forEach(relation -> getChangedRows(batch, relation).addAllRows());
+          case null, default -> {}
         }
       }
     }

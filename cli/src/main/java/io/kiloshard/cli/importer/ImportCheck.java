@@ -1,9 +1,9 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.cli.importer.SchemaDump.Entry;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;

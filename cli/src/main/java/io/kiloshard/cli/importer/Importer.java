@@ -1,10 +1,10 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.agent.move.Checksum;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.cli.importer.SchemaDump.Entry;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.replication.Checksum;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -2,10 +2,10 @@ package io.kiloshard.cli.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.postgres.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

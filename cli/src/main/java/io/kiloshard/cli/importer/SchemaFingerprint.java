@@ -1,6 +1,6 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 

@@ -1,9 +1,9 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.agent.move.SequencePositions;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.replication.SequencePositions;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

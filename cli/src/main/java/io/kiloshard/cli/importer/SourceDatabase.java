@@ -2,11 +2,11 @@ package io.kiloshard.cli.importer;
 
 import static java.util.stream.Collectors.joining;
 
-import io.kiloshard.agent.move.TransferSettings;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.replication.TransferSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.UserConfig;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

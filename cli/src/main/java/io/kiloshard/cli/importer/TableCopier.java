@@ -1,7 +1,8 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.agent.move.BucketRows;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.replication.RowCopier;
+import io.kiloshard.replication.TablePages;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
     try (Connection connection = source.openConnection()) {
       for (SourceTable table : plan.listLeafTables()) {
         String name = table.name().toSql();
-        long pageCount = BucketRows.countPages(connection, table.name());
+        long pageCount = TablePages.countPages(connection, table.name());
         // These tables have their primary key already, which a duplicate would violate.
         long rangeSize =
             plan.isReference(table) || table.hasVirtualColumn()
@@ -36,7 +37,7 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
                 : PAGES_PER_RANGE;
         for (long start = 0; start < pageCount; start += rangeSize) {
           String step = "copy " + name + " from page " + start;
-          String condition = "true" + BucketRows.formatPageRange(start, start + rangeSize);
+          String condition = "true" + TablePages.formatPageRange(start, start + rangeSize);
           if (!completedSteps.contains(step)) {
             tasks.add(() -> copyRange(table, step, condition, rowCount));
           }
@@ -93,6 +94,6 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
   static long copyRows(Connection source, Connection target, SourceTable table, String condition)
       throws SQLException {
     String query = "SELECT " + table.formatValues() + " " + table.formatSelection(condition);
-    return CopyPipe.copyRows(source, query, target, table.formatCopyIn());
+    return RowCopier.copyRows(source, query, target, table.formatCopyIn());
   }
 }

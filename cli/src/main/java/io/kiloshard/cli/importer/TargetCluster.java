@@ -1,6 +1,5 @@
 package io.kiloshard.cli.importer;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
@@ -8,6 +7,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.move.ExactText;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.sql.ddl.DdlStatement;
 import java.sql.Connection;
 import java.sql.ResultSet;

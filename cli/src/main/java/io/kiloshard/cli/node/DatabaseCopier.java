@@ -3,18 +3,18 @@ package io.kiloshard.cli.node;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 
-import io.kiloshard.agent.move.SequencePositions;
-import io.kiloshard.agent.move.TransferSettings;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.schema.ShardRoles;
-import io.kiloshard.cli.importer.CopyPipe;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.Address;
+import io.kiloshard.replication.RowCopier;
+import io.kiloshard.replication.SequencePositions;
+import io.kiloshard.replication.TransferSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -195,9 +195,9 @@ final class DatabaseCopier {
         String owner = table.getString(1);
         if (userRoles.contains(owner)) {
           Queries.execute(userWriter, "SELECT pg_catalog.set_config('role', ?, false)", owner);
-          CopyPipe.copyRows(userReader, table.getString(2), userWriter, table.getString(3));
+          RowCopier.copyRows(userReader, table.getString(2), userWriter, table.getString(3));
         } else {
-          CopyPipe.copyRows(original, table.getString(2), copy, table.getString(3));
+          RowCopier.copyRows(original, table.getString(2), copy, table.getString(3));
         }
       }
       List<String> sequenceNames =

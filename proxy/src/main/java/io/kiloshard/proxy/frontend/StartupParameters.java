@@ -40,7 +40,8 @@ record StartupParameters(
     String replication = requireNonNullElse(values.remove("replication"), "off");
     if (replication.equals("database") || SettingSyntax.parseBoolean("replication", replication)) {
       throw SqlException.unsupported(
-          "replication connections are not supported", "Write events to an outbox table, and delete each one that has been delivered. A subscription to a shard loses rows when buckets move.");
+          "replication connections are not supported",
+          "Write events to an outbox table, and delete each one that has been delivered. A subscription to a shard loses rows when buckets move.");
     }
     String database = requireNonNullElse(values.remove("database"), "");
     Map<String, String> settings =

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Recognizes transaction, setting, prepared-statement and cursor commands. */
 public final class CommandParser {
-  static final String NOTIFY_HINT = "Poll an outbox table, and delete each row that has been delivered. IDs are not in commit order, so polling above the last ID skips rows.";
+  static final String NOTIFY_HINT =
+      "Poll an outbox table, and delete each row that has been delivered. IDs are not in commit order, so polling above the last ID skips rows.";
 
   private CommandParser() {}
 
@@ -70,8 +71,7 @@ public final class CommandParser {
         yield new Command.NoOperation("UNLISTEN");
       }
       case "listen", "notify" ->
-          throw SqlException.unsupported(
-              "LISTEN and NOTIFY are not supported", NOTIFY_HINT);
+          throw SqlException.unsupported("LISTEN and NOTIFY are not supported", NOTIFY_HINT);
       default -> null;
     };
   }

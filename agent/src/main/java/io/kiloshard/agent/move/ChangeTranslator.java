@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.move.PublishedRelation.Rows;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.ForeignKey;
@@ -12,7 +11,10 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
-import io.netty.buffer.ByteBuf;
+import io.kiloshard.replication.ChangeEvent;
+import io.kiloshard.replication.ChangeEvent.Operation;
+import io.kiloshard.replication.ChangeEvent.RowChange;
+import io.kiloshard.replication.ChangedRows;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,18 +30,12 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns {@code pgoutput} messages (protocol version 1) about moving rows into work for the target:
- * a statement where the message identifies the row and has exact values, otherwise {@link
- * ChangedRows} to copy again.
+ * Turns the events about moving rows into work for the target: a statement where the event
+ * identifies the row and has exact values, otherwise {@link ChangedRows} to copy again.
  */
-final class ChangeDecoder {
-  record Relation(MovingTable moving, PublishedRelation published) {
-    Table getTable() {
-      return moving.table();
-    }
-  }
-
-  record Change(byte type, Relation relation, Rows rows) {}
+final class ChangeTranslator {
+  /** A null {@code row} stands for a TRUNCATE. */
+  record Change(MovingTable moving, @Nullable RowChange row) {}
 
   /** Describes tables that were created, extended or truncated after the snapshot. */
   interface TableDescriber {
@@ -50,7 +46,6 @@ final class ChangeDecoder {
   private final TableDescriber describer;
   private final Map<TableName, MovingTable> movingTables = new LinkedHashMap<>();
   private final BucketSet buckets;
-  private final Map<Integer, PublishedRelation> relations = new HashMap<>();
 
   /** For each reference table with an action, the columns whose update can run one. */
   private final Map<TableName, Set<String>> actionKeysByReferenceTable = new HashMap<>();
@@ -73,7 +68,7 @@ final class ChangeDecoder {
   /** Whether {@link #changedRows} has a row through which an action can reach other rows. */
   private boolean hasChangedParent;
 
-  ChangeDecoder(long baseVersion, BucketSet buckets, TableDescriber describer) {
+  ChangeTranslator(long baseVersion, BucketSet buckets, TableDescriber describer) {
     this.baseVersion = baseVersion;
     this.buckets = buckets;
     this.describer = describer;
@@ -138,60 +133,68 @@ final class ChangeDecoder {
     return referenceActionCount;
   }
 
-  /** Returns the message's changes of moving rows. */
-  List<Change> decodeMessage(ByteBuf message) throws SQLException {
-    byte type = message.readByte();
-    if (type == 'R') {
-      PublishedRelation published = PublishedRelation.readRelation(message);
-      relations.put(published.oid(), published);
-    } else if (type == 'I' || type == 'U' || type == 'D') {
-      PublishedRelation published = Objects.requireNonNull(relations.get(message.readInt()));
-      if (published.name().equals(Catalog.STORAGE_TABLE)) {
-        applyCatalogChange(published.readRows(message).newRow().get("document"));
-      }
-      Set<String> actionKeys = actionKeysByReferenceTable.get(published.name());
-      if (actionKeys != null
-          && (type == 'D'
-              || type == 'U'
-                  && mayChangeAny(
-                      published, published.readRows(message.duplicate()), actionKeys))) {
-        referenceActionCount++;
-      }
-      MovingTable moving = movingTables.get(partitionRoots.getMovingName(published.name()));
-      return moving == null
-          ? List.of()
-          : decodeChange(type, new Relation(moving, published), message);
+  /** Returns the event's changes of moving rows. */
+  List<Change> selectChanges(ChangeEvent event) throws SQLException {
+    return switch (event) {
+      case RowChange row -> selectRowChange(row);
+      case ChangeEvent.Truncate truncate -> selectTruncatedTables(truncate);
+      default -> List.of();
+    };
+  }
+
+  private List<Change> selectRowChange(RowChange row) throws SQLException {
+    TableName name = row.relation().name();
+    if (name.equals(Catalog.STORAGE_TABLE)) {
+      applyCatalogChange(row.newRow().get("document"));
     }
-    return type == 'T' ? decodeTruncate(message) : List.of();
+    Set<String> actionKeys = actionKeysByReferenceTable.get(name);
+    if (actionKeys != null
+        && (row.operation() == Operation.DELETE
+            || row.operation() == Operation.UPDATE && mayChangeAny(row, actionKeys))) {
+      referenceActionCount++;
+    }
+    MovingTable moving = movingTables.get(partitionRoots.getMovingName(name));
+    if (moving == null) {
+      return List.of();
+    }
+    Table table = moving.table();
+    if (table.hasTrait(Table.Trait.PARTITIONED)
+        && table.findPrimaryKey().isEmpty()
+        && !row.relation().hasFullIdentity()) {
+      throw SqlException.unsupported(
+          "table %s changed during the move, and its primary key does not identify a row of %s"
+              .formatted(name, table.name()),
+          "Define the primary key on the partitioned table.");
+    }
+    // PostgreSQL 18 also sends computed columns, which the target computes itself.
+    table.columns().stream()
+        .filter(column -> column.generation() == Column.Generation.COMPUTED)
+        .forEach(column -> row.newRow().remove(column.name()));
+    return buckets.contains(BucketRows.computeBucket(table, row.oldRow()))
+        ? List.of(new Change(moving, row))
+        : List.of();
   }
 
   /**
    * The target runs a TRUNCATE itself, but before it gets the rows that the same transaction wrote.
    * The catalog records only a transaction's first TRUNCATE of a table, and none of a new table.
    */
-  private List<Change> decodeTruncate(ByteBuf message) {
-    var changes = new ArrayList<Change>();
-    int relationCount = message.readInt();
-    message.skipBytes(1);
-    for (int index = 0; index < relationCount; index++) {
-      PublishedRelation published = Objects.requireNonNull(relations.get(message.readInt()));
-      MovingTable moving = movingTables.get(published.name());
-      if (moving != null) {
-        changes.add(
-            new Change((byte) 'T', new Relation(moving, published), new Rows(Map.of(), Map.of())));
-      }
-    }
-    return changes;
+  private List<Change> selectTruncatedTables(ChangeEvent.Truncate truncate) {
+    return truncate.relations().stream()
+        .map(relation -> movingTables.get(relation.name()))
+        .filter(Objects::nonNull)
+        .map(moving -> new Change(moving, null))
+        .toList();
   }
 
   /** Returns the statement that repeats {@code change}, or null if it needs none. */
   @Nullable String translateChange(Change change) {
-    Relation relation = change.relation;
-    MovingTable moving = relation.moving;
+    MovingTable moving = change.moving;
+    RowChange row = change.row;
     if (moving.isObsolete(getCatalog())) {
       return null;
     }
-    if (change.type == 'T') {
+    if (row == null) {
       // The result set exempts the statement from the row count check of ImportWriter.
       return "WITH deleted AS (DELETE "
           + BucketRows.formatSelection(moving.table(), buckets)
@@ -201,36 +204,39 @@ final class ChangeDecoder {
     // A child must not arrive while the target still has the outdated version of its parent.
     if (!moving.isDecodedExactly()
         || hasChangedParent && moving.followsReferenceTable()
-        || relation.published.hasFullIdentity()
-            && (change.type != 'I' || changedRows.containsKey(moving.table().name()))) {
-      addChangedRows(change);
+        || row.relation().hasFullIdentity()
+            && (row.operation() != Operation.INSERT
+                || changedRows.containsKey(moving.table().name()))) {
+      addChangedRows(moving, row);
       if (moving.followsReferenceTable() && moving.table().hasCascades()) {
         hasChangedParent = true;
-        hasRecopiedCascadingRow |= change.type == 'U' && mayChangeActions(change);
+        hasRecopiedCascadingRow |=
+            row.operation() == Operation.UPDATE && mayChangeActions(moving, row);
       }
       return null;
     }
     // The stream omits an unchanged TOAST value, which a trigger can have changed on the target.
-    if (change.type == 'U' && !change.rows.newRow().keySet().containsAll(moving.triggerColumns())) {
-      addChangedRows(change);
+    if (row.operation() == Operation.UPDATE
+        && !row.newRow().keySet().containsAll(moving.triggerColumns())) {
+      addChangedRows(moving, row);
     }
-    String table = relation.getTable().name().toSql();
-    return switch (change.type) {
-      case 'I' ->
+    String table = moving.table().name().toSql();
+    return switch (row.operation()) {
+      case INSERT ->
           "INSERT INTO %s %s OVERRIDING SYSTEM VALUE %s"
               .formatted(
                   table,
-                  SqlText.formatColumnList(change.rows.newRow().keySet().stream()),
-                  change.rows.newRow().values().stream()
-                      .map(ChangeDecoder::formatValue)
+                  SqlText.formatColumnList(row.newRow().keySet().stream()),
+                  row.newRow().values().stream()
+                      .map(ChangeTranslator::formatValue)
                       .collect(Collectors.joining(",", "SELECT ", "")));
-      case 'U' -> formatUpdate(relation, change.rows.oldRow(), change.rows.newRow());
+      case UPDATE -> formatUpdate(moving.table(), row);
       // RETURNING exempts the statement from the row count check of ImportWriter.
-      default ->
+      case DELETE ->
           "DELETE FROM "
               + table
               + " WHERE "
-              + formatRowCondition(relation, change.rows.oldRow())
+              + formatRowCondition(moving.table(), row)
               + (moving.hasCascadedDeletes() ? " RETURNING 1" : "");
     };
   }
@@ -238,39 +244,34 @@ final class ChangeDecoder {
   /**
    * Tests whether an action can treat the old and the new version of an updated row differently.
    */
-  private static boolean mayChangeActions(Change update) {
-    MovingTable moving = update.relation.moving;
+  private static boolean mayChangeActions(MovingTable moving, RowChange update) {
     List<ForeignKey> keys = moving.table().foreignKeys();
     return keys == null
         || moving.hasKeyTrigger()
         || mayChangeAny(
-            update.relation.published,
-            update.rows,
+            update,
             keys.stream()
                 .filter(ForeignKey::hasAction)
                 .flatMap(key -> key.columns().stream())
                 .toList());
   }
 
-  private void addChangedRows(Change change) {
-    MovingTable moving = change.relation.moving;
+  private void addChangedRows(MovingTable moving, RowChange row) {
     hasRecopiedCascadingRow |= moving.hasPrimaryKeyTrigger();
     changedRows
         .computeIfAbsent(
-            moving.table().name(),
-            _ -> moving.createChangedRows(change.relation.published.identity()))
-        .addRows(change.rows);
+            moving.table().name(), _ -> moving.createChangedRows(row.relation().identity()))
+        .addRows(row);
   }
 
   /** The stream has the old values of only the replica identity. */
-  private static boolean mayChangeAny(
-      PublishedRelation published, Rows rows, Collection<String> columnNames) {
+  private static boolean mayChangeAny(RowChange row, Collection<String> columnNames) {
     return columnNames.stream()
         .anyMatch(
             name ->
-                !published.identity().contains(name)
-                    || rows.newRow().containsKey(name)
-                        && !Objects.equals(rows.oldRow().get(name), rows.newRow().get(name)));
+                !row.relation().identity().contains(name)
+                    || row.newRow().containsKey(name)
+                        && !Objects.equals(row.oldRow().get(name), row.newRow().get(name)));
   }
 
   /** Returns the rows that the changes since the last call have left to be copied again. */
@@ -316,40 +317,18 @@ final class ChangeDecoder {
     return known == null || known.table().columns().size() != table.columns().size();
   }
 
-  private List<Change> decodeChange(byte type, Relation relation, ByteBuf message) {
-    if (relation.getTable().hasTrait(Table.Trait.PARTITIONED)
-        && relation.getTable().findPrimaryKey().isEmpty()
-        && !relation.published.hasFullIdentity()) {
-      throw SqlException.unsupported(
-          "table "
-              + relation.published.name()
-              + " changed during the move, and its primary key does not identify a row of "
-              + relation.getTable().name(),
-          "Define the primary key on the partitioned table.");
-    }
-    Rows rows = relation.published.readRows(message);
-    // PostgreSQL 18 also sends computed columns, which the target computes itself.
-    relation.getTable().columns().stream()
-        .filter(column -> column.generation() == Column.Generation.COMPUTED)
-        .forEach(column -> rows.newRow().remove(column.name()));
-    return buckets.contains(BucketRows.computeBucket(relation.getTable(), rows.oldRow()))
-        ? List.of(new Change(type, relation, rows))
-        : List.of();
-  }
-
-  private static @Nullable String formatUpdate(
-      Relation relation,
-      Map<String, @Nullable String> oldRow,
-      Map<String, @Nullable String> newRow) {
+  private static @Nullable String formatUpdate(Table table, RowChange row) {
+    Map<String, @Nullable String> oldRow = row.oldRow();
+    Map<String, @Nullable String> newRow = row.newRow();
     var assignments = new ArrayList<String>();
-    String condition = formatRowCondition(relation, oldRow);
-    for (Column column : relation.getTable().columns()) {
+    String condition = formatRowCondition(table, row);
+    for (Column column : table.columns()) {
       String name = column.name();
       if (column.isAlwaysIdentity()) {
         // It cannot be assigned, and only the old values of the replica identity are known.
-        if (!relation.published.identity().contains(name)
+        if (!row.relation().identity().contains(name)
             || !Objects.equals(oldRow.get(name), newRow.get(name))) {
-          return formatReplacement(relation.getTable(), condition, newRow);
+          return formatReplacement(table, condition, newRow);
         }
       } else if (newRow.containsKey(name)) {
         assignments.add(formatEquality(name, newRow));
@@ -358,7 +337,7 @@ final class ChangeDecoder {
     return assignments.isEmpty() && oldRow.equals(newRow)
         ? null
         : "UPDATE "
-            + relation.getTable().name().toSql()
+            + table.name().toSql()
             + " SET "
             + String.join(",", assignments)
             + " WHERE "
@@ -383,9 +362,9 @@ final class ChangeDecoder {
                 .collect(Collectors.joining(",")));
   }
 
-  private static String formatRowCondition(Relation relation, Map<String, @Nullable String> row) {
-    return relation.published.identity().stream()
-        .map(column -> formatKeyEquality(relation.getTable().findColumn(column).orElseThrow(), row))
+  private static String formatRowCondition(Table table, RowChange row) {
+    return row.relation().identity().stream()
+        .map(column -> formatKeyEquality(table.findColumn(column).orElseThrow(), row.oldRow()))
         .collect(Collectors.joining(" AND "));
   }
 

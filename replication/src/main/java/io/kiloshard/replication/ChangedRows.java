@@ -1,4 +1,4 @@
-package io.kiloshard.agent.move;
+package io.kiloshard.replication;
 
 import io.kiloshard.core.catalog.SqlText;
 import java.nio.ByteBuffer;
@@ -79,10 +79,10 @@ public final class ChangedRows {
         .forEach(name -> valuesByColumn.put(name, new ValueList()));
   }
 
-  public void addRows(PublishedRelation.Rows rows) {
-    var newRow = new HashMap<>(rows.oldRow());
-    newRow.putAll(rows.newRow());
-    addRow(rows.oldRow());
+  public void addRows(ChangeEvent.RowChange change) {
+    var newRow = new HashMap<>(change.oldRow());
+    newRow.putAll(change.newRow());
+    addRow(change.oldRow());
     addRow(newRow);
   }
 

@@ -1,4 +1,4 @@
-package io.kiloshard.agent.move;
+package io.kiloshard.replication;
 
 import io.kiloshard.core.catalog.TableName;
 import java.math.BigDecimal;
@@ -9,7 +9,7 @@ import java.sql.Statement;
 
 /** A summary of rows that is independent of their order. */
 public record Checksum(long rowCount, BigDecimal hashSum) {
-  static final Checksum EMPTY = new Checksum(0, BigDecimal.ZERO);
+  public static final Checksum EMPTY = new Checksum(0, BigDecimal.ZERO);
 
   /** Summarizes the text of {@code values} in the rows of the FROM and WHERE clauses. */
   public static Checksum queryChecksum(Connection connection, String values, String selection)
@@ -24,7 +24,7 @@ public record Checksum(long rowCount, BigDecimal hashSum) {
     }
   }
 
-  Checksum add(Checksum other) {
+  public Checksum add(Checksum other) {
     return new Checksum(rowCount + other.rowCount, hashSum.add(other.hashSum));
   }
 

@@ -1,11 +1,11 @@
-package io.kiloshard.agent.move;
+package io.kiloshard.replication;
 
 import io.kiloshard.core.move.ExactText;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 
-/** Makes the connections of a move independent of each server's configuration. */
+/** Makes the connections that transfer rows independent of each server's configuration. */
 public final class TransferSettings {
   private static final String SET_SQL =
       ExactText.formatSetStatements()
@@ -47,7 +47,7 @@ public final class TransferSettings {
     executeScript(connection, SET_SQL);
   }
 
-  static void applyMoverSettings(Connection connection) throws SQLException {
+  public static void applyMoverSettings(Connection connection) throws SQLException {
     executeScript(
         connection, SET_SQL + "SELECT kiloshard.grant_row_access();" + ADD_ALL_SCHEMAS_SQL);
   }

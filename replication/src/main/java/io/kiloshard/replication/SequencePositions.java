@@ -1,7 +1,7 @@
-package io.kiloshard.agent.move;
+package io.kiloshard.replication;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
