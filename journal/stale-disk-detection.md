@@ -46,6 +46,22 @@ The counter is `epoch << 32 | marks since the epoch began`. Each activation stor
 position of the sequence. A disk has a mark if it knows the epoch and began the next one at or above
 it. Later writes cannot hide the loss, because that boundary never moves.
 
+## More than 2^32 marks in one epoch
+
+The first version restarted the shard's runtime, without draining, before the low 32 bits ran out: every 23 days at 2,000 commits a second.
+Open transactions got `40001`, and a running move started again.
+
+| Option | Result |
+|---|---|
+| Drain before the restart | Not built. A move or a session lock outlasts any drain |
+| Insert an epoch row while serving | Not built. Backends, leases and entry fences all hold the epoch, and marks race with the new start mark |
+| Shift the epoch by more bits | Not built. It needs 31 bits, and stored counters would change their meaning |
+| Let the count carry into the epoch's bits | Chosen. It adds no statement and changes no stored value |
+
+Epochs advance by one a second and the carry by one in weeks, so the numbers in between are free. The next epoch is also
+computed from the sequence, so that this does not depend on the clock. A counter belongs to the highest known epoch at or below
+its high bits. If its real epoch is unknown to the disk, the offset exceeds the marks of that known epoch, and the disk is refused as before.
+
 ## A copy that ends inside a commit
 
 A copy can hold a mark without the commit record that follows it, for instance while a deferred

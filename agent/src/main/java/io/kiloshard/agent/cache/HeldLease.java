@@ -18,6 +18,9 @@ final class HeldLease {
 
   private ChangeBatch.Lease grant;
 
+  /** The highest epoch of an admitted counter. It exceeds the lease's epoch after 2^32 marks. */
+  private long admittedEpoch;
+
   /** The buckets of all grants so far. */
   private BucketSet claimedBuckets = BucketSet.EMPTY;
 
@@ -54,11 +57,13 @@ final class HeldLease {
   /** Returns false if only the shard can tell whether its disk has that commit. */
   boolean hasCommit(long commitCounter) {
     long counterEpoch = CommitCounter.extractEpoch(commitCounter);
-    return counterEpoch == grant.epoch()
+    return counterEpoch == Math.max(grant.epoch(), admittedEpoch)
         || commitCounter <= admittedCounters.getOrDefault(counterEpoch, 0L);
   }
 
   void recordAdmission(long commitCounter) {
-    admittedCounters.merge(CommitCounter.extractEpoch(commitCounter), commitCounter, Math::max);
+    long counterEpoch = CommitCounter.extractEpoch(commitCounter);
+    admittedCounters.merge(counterEpoch, commitCounter, Math::max);
+    admittedEpoch = Math.max(admittedEpoch, counterEpoch);
   }
 }

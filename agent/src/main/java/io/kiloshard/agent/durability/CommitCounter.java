@@ -21,19 +21,19 @@ import java.util.TreeMap;
 
 /**
  * Names a durable commit so that its loss can be detected. Each commit is preceded by a mark, which
- * advances a sequence that nothing else uses. The high 32 bits are the agent epoch and the low 32
- * bits count the marks of that epoch. A disk lacks the commit if it does not know the epoch, or
- * began the next epoch at a lower mark. See journal/stale-disk-detection.md.
+ * advances a sequence that nothing else uses. The counter is the agent epoch times 2^32 plus the
+ * number of marks in that epoch, which may carry into the high bits: the next epoch starts above
+ * them. A disk lacks the commit if it does not know the epoch, or began the next epoch at a lower
+ * mark. See journal/stale-disk-detection.md.
  */
 public final class CommitCounter {
   /** The statement that makes a mark and returns its sequence value. */
   static final String MARK_SQL = InternalCall.createSql("mark_commit()");
 
   /** The sequence values that one mark uses. */
-  private static final int MARK_STRIDE = 33;
+  public static final int MARK_STRIDE = 33;
 
   private static final int EPOCH_SHIFT = 32;
-  private static final long OFFSET_MASK = (1L << EPOCH_SHIFT) - 1;
   private static final ShardStatement RECORD_DECISION =
       Command.createStatement(
           InternalCall.createSql("record_decision($1, $2, $3), pg_catalog.pg_current_xact_id()"));
@@ -144,8 +144,7 @@ public final class CommitCounter {
 
   /** Advances the counter once {@code mark} is durable. Needs the event loop. */
   long recordMark(long mark) {
-    long offset = Math.clamp(Math.ceilDiv(mark - startMark, MARK_STRIDE), 0, OFFSET_MASK);
-    long counter = epoch << EPOCH_SHIFT | offset;
+    long counter = (epoch << EPOCH_SHIFT) + Math.ceilDiv(mark - startMark, MARK_STRIDE);
     if (counter > value) {
       value = counter;
       markNanos = System.nanoTime();
@@ -179,6 +178,7 @@ public final class CommitCounter {
     return value;
   }
 
+  /** Returns the epoch of {@code counter} plus its carry, which is below the next epoch. */
   public static long extractEpoch(long counter) {
     return counter >>> EPOCH_SHIFT;
   }
@@ -186,11 +186,6 @@ public final class CommitCounter {
   /** Whether the shard is new, or the loss of all earlier epochs' commits has been accepted. */
   boolean isFirstEpoch() {
     return startMarkByEpoch.tailMap(acceptedEpoch, true).size() == 1;
-  }
-
-  /** Whether a new epoch must begin before the low bits saturate. */
-  public boolean isNearlyExhausted() {
-    return (value & OFFSET_MASK) > OFFSET_MASK - (OFFSET_MASK >> 4);
   }
 
   /** Whether this disk has the mark that {@code counter} names. */
@@ -202,12 +197,13 @@ public final class CommitCounter {
     if (counter == 0 || counterEpoch < acceptedEpoch) {
       return true;
     }
-    Long start = startMarkByEpoch.get(counterEpoch);
-    long offset = counter & OFFSET_MASK;
-    return start != null
-        && (offset == 0
-            || start + offset * MARK_STRIDE
-                <= startMarkByEpoch.higherEntry(counterEpoch).getValue());
+    // The counter of an unknown epoch has a higher offset than the preceding known epoch reached.
+    Map.Entry<Long, Long> known = startMarkByEpoch.floorEntry(counterEpoch);
+    if (known == null) {
+      return false;
+    }
+    long endMark = startMarkByEpoch.higherEntry(counterEpoch).getValue();
+    return counter - (known.getKey() << EPOCH_SHIFT) <= (endMark - known.getValue()) / MARK_STRIDE;
   }
 
   /** Whether this disk has the commit records that follow the last marks of {@code earlier}. */

@@ -48,8 +48,8 @@ public final class CommitWitness implements AutoCloseable {
 
   private static final String IS_SAME_SERVER =
       """
-      SELECT EXISTS (SELECT FROM kiloshard.epochs
-                      WHERE epoch = ? AND server_started_at = pg_postmaster_start_time())
+      SELECT coalesce((SELECT server_started_at = pg_postmaster_start_time() FROM kiloshard.epochs
+                        WHERE epoch <= ? ORDER BY epoch DESC LIMIT 1), false)
       """;
 
   private record StoredCounters(int formatVersion, Map<Integer, Long> counters) {

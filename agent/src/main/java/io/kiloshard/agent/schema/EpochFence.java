@@ -1,5 +1,6 @@
 package io.kiloshard.agent.schema;
 
+import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import java.sql.Connection;
@@ -10,17 +11,22 @@ import java.util.List;
 public final class EpochFence {
   /**
    * An epoch is at least the seconds since 2025, so a disk that is restored from a copy does not
-   * issue an epoch again. The clock plays no part in fencing.
+   * issue an epoch again. The clock plays no part in fencing. It also exceeds the high bits of the
+   * last epoch's commit counters, with a margin of 2^28 marks for backends that have yet to exit.
    */
   private static final String INSERT_EPOCH =
       """
       INSERT INTO kiloshard.epochs (epoch)
       SELECT greatest(max(epoch) + 1, 1,
-                      least(extract(epoch FROM now() - '2025-01-01Z')::bigint, 2000000000))
+                      least(extract(epoch FROM now() - '2025-01-01Z')::bigint, 2000000000),
+                      (SELECT epoch + 1 + (((last_value - start_mark) / %d + (1 << 28)) >> 32)
+                         FROM kiloshard.epochs, kiloshard.commit_marks
+                        WHERE start_mark IS NOT NULL ORDER BY epoch DESC LIMIT 1))
         FROM kiloshard.epochs
       ON CONFLICT DO NOTHING
       RETURNING epoch
-      """;
+      """
+          .formatted(CommitCounter.MARK_STRIDE);
 
   private static final String TERMINATE_BACKENDS =
       """

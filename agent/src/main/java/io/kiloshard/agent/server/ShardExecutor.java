@@ -566,8 +566,5 @@ public final class ShardExecutor {
     shard.pool().removeExpired(nowNanos);
     shard.barrier().removeFinished();
     batchQueues.removeFinished();
-    if (shard.commitCounter().isNearlyExhausted()) {
-      shard.runtime().restart("the commit counter needs a new epoch");
-    }
   }
 }

@@ -322,6 +322,82 @@ class ShardRestartTest extends AgentFixture {
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
   }
 
+  @Test
+  void epochOutlastsTwoToThe32Marks() throws Exception {
+    long epoch = agent.getRuntime().getEpoch();
+    Participation transaction = createTransaction();
+    proxy.runWrite(transaction, "INSERT INTO items VALUES (1)");
+
+    skipMarks(agent, 2L << 32);
+    long firstCounter = insertItem(2);
+    proxy.runRead("SELECT pg_sleep(0.6)");
+
+    assertThat(proxy.runStep(transaction, Step.COMMIT)).isEqualTo("COMMIT");
+    proxy.commitCounter = insertItem(3);
+    assertThat(proxy.commitCounter).isGreaterThan(firstCounter);
+    assertThat(agent.getRuntime().getEpoch()).isEqualTo(epoch);
+
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+    agent.waitForEpochAfter(epoch);
+    assertThat(proxy.runRead("SELECT count(*) FROM items")).isEqualTo("3");
+    assertThat(insertItem(4)).isGreaterThan(proxy.commitCounter);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskThatLacksOneCommitAfterTwoToThe32MarksIsStale(boolean isCopiedBeforeCarry)
+      throws Exception {
+    if (!isCopiedBeforeCarry) {
+      skipMarks(agent, 1L << 32);
+    }
+    insertItem(1);
+    undoWithOldDisk(
+        () -> {
+          if (isCopiedBeforeCarry) {
+            skipMarks(agent, 1L << 32);
+          }
+          insertItem(2);
+          agent.stopAgent();
+          // Only the counter remains as a witness, without the transaction IDs.
+          Files.delete(agent.getConfig().getNodeDirectory("agent-0").resolve("last-commits-0"));
+        });
+    startAgentAndReconnect();
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
+  }
+
+  @Test
+  void newEpochExceedsTheCountersOfItsPredecessorWithoutTheClock() throws Exception {
+    try (var other = new TestAgent();
+        Connection connection = other.getPostgres().openConnection()) {
+      other.stopAgent();
+      Queries.execute(connection, "INSERT INTO kiloshard.epochs VALUES (2000000001)");
+      long epoch = EpochFence.raiseEpoch(connection);
+      skipMarks(other, 5L << 32);
+
+      assertThat(EpochFence.raiseEpoch(connection)).isGreaterThan(epoch + 5);
+    }
+  }
+
+  private static void skipMarks(TestAgent target, long markCount) throws SQLException {
+    try (Connection connection = target.getPostgres().openConnection()) {
+      Queries.execute(
+          connection,
+          "SELECT setval('kiloshard.commit_marks', last_value + 33 * ?) FROM kiloshard.commit_marks",
+          markCount);
+    }
+  }
+
+  /** Returns the commit counter of the reply. */
+  private long insertItem(int id) {
+    var reply =
+        proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (" + id + ")");
+    assertThat(awaitText(reply)).isEqualTo("INSERT 0 1");
+    return ((Completed) reply.join()).commitCounter();
+  }
+
   /** Copies the data directory, runs {@code writes}, and restarts the server from the copy. */
   private void undoWithOldDisk(Executable writes) throws Exception {
     TestPostgres postgres = agent.getPostgres();
