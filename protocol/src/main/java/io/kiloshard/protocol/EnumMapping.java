@@ -1,9 +1,7 @@
 package io.kiloshard.protocol;
 
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Map;
-import java.util.Set;
 
 /** Pairs an enum's constants with those of its schema by name. Fails if the schema lacks one. */
 final class EnumMapping<E extends Enum<E>, W extends Enum<W>> {
@@ -11,13 +9,9 @@ final class EnumMapping<E extends Enum<E>, W extends Enum<W>> {
   private final Map<W, E> values;
 
   EnumMapping(Class<E> type, Class<W> wireType) {
-    this(type, EnumSet.allOf(type), wireType);
-  }
-
-  EnumMapping(Class<E> type, Set<E> mappedValues, Class<W> wireType) {
     wireValues = new EnumMap<>(type);
     values = new EnumMap<>(wireType);
-    for (E value : mappedValues) {
+    for (E value : type.getEnumConstants()) {
       W wireValue = Enum.valueOf(wireType, value.name());
       wireValues.put(value, wireValue);
       values.put(wireValue, value);

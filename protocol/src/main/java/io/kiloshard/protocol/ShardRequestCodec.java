@@ -21,7 +21,6 @@ import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.kiloshard.protocol.wire.Requests;
 import io.netty.buffer.ByteBuf;
-import java.util.EnumSet;
 
 /**
  * Encodes or decodes the requests of one connection. It is stateful: every encoded request must be
@@ -29,8 +28,7 @@ import java.util.EnumSet;
  */
 public final class ShardRequestCodec {
   private static final EnumMapping<Step, Requests.End.Step> STEPS =
-      new EnumMapping<>(
-          Step.class, EnumSet.complementOf(EnumSet.of(Step.WITHDRAW)), Requests.End.Step.class);
+      new EnumMapping<>(Step.class, Requests.End.Step.class);
 
   private final StatementRequestCodec statements = new StatementRequestCodec();
   private final PageRequestCodec pages = new PageRequestCodec();
@@ -48,10 +46,6 @@ public final class ShardRequestCodec {
   public ShardRequest decodeRequest(ByteBuf input) {
     Requests.Request request = Payloads.readMessage(input, Requests.Request.parser());
     int shardId = request.getShardId();
-    if (request.hasAwaitSnapshot()) {
-      return new ShardRequest.AwaitSnapshot(
-          shardId, decodeTransactionId(request.getAwaitSnapshot()));
-    }
     return switch (request.getKindCase()) {
       case EXECUTE -> statements.decodeExecute(shardId, request.getExecute(), input);
       case DESCRIBE -> statements.decodeDescribe(shardId, request.getDescribe());
@@ -72,6 +66,8 @@ public final class ShardRequestCodec {
         yield new ClosePortal(
             shardId, decodeTransactionId(close.getTransactionId()), close.getPortalId());
       }
+      case AWAIT_SNAPSHOT ->
+          new ShardRequest.AwaitSnapshot(shardId, decodeTransactionId(request.getAwaitSnapshot()));
       case CANCEL -> new Cancel(shardId, request.getCancel().getQueryId());
       case GET_TOPOLOGY -> new GetTopology(shardId);
       case END -> decodeEnd(shardId, request.getEnd());
@@ -104,9 +100,7 @@ public final class ShardRequestCodec {
                   .setTransactionId(encodeTransactionId(close.transactionId()))
                   .setPortalId(close.portalId()));
       case ShardRequest.AwaitSnapshot await ->
-          builder
-              .setTakeCut(Requests.TakeCut.getDefaultInstance())
-              .setAwaitSnapshot(encodeTransactionId(await.transactionId()));
+          builder.setAwaitSnapshot(encodeTransactionId(await.transactionId()));
       case Cancel cancel ->
           builder.setCancel(Requests.Cancel.newBuilder().setQueryId(cancel.queryId()));
       case GetTopology _ -> builder.setGetTopology(Requests.GetTopology.getDefaultInstance());
@@ -123,8 +117,7 @@ public final class ShardRequestCodec {
   private static Requests.End encodeEnd(End end) {
     var builder =
         Requests.End.newBuilder()
-            .setStep(STEPS.encodeValue(end.step() == Step.WITHDRAW ? Step.RESOLVE : end.step()))
-            .setWithdraws(end.step() == Step.WITHDRAW)
+            .setStep(STEPS.encodeValue(end.step()))
             .setTransactionId(encodeTransactionId(end.transactionId()))
             .addAllDecisionShardIds(end.decisionShardIds())
             .setTimestamp(end.timestamp())
@@ -137,7 +130,7 @@ public final class ShardRequestCodec {
   private static End decodeEnd(int shardId, Requests.End end) {
     return new End(
         shardId,
-        end.getWithdraws() ? Step.WITHDRAW : STEPS.decodeValue(end.getStep()),
+        STEPS.decodeValue(end.getStep()),
         decodeTransactionId(end.getTransactionId()),
         end.getDecisionShardIdsList(),
         end.getTimestamp(),

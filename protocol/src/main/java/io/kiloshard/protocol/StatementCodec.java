@@ -10,8 +10,6 @@ import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.protocol.wire.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -19,10 +17,8 @@ import java.util.Set;
 public final class StatementCodec {
   private static final EnumMapping<ShardStatement.Access, Values.ShardStatement.Access> ACCESSES =
       new EnumMapping<>(ShardStatement.Access.class, Values.ShardStatement.Access.class);
-  private static final Set<Effects.Flag> LISTED_FLAGS =
-      EnumSet.complementOf(EnumSet.of(Effects.Flag.SCANS_UNLOCKED_ROWS));
   private static final EnumMapping<Effects.Flag, Values.Effects.Flag> FLAGS =
-      new EnumMapping<>(Effects.Flag.class, LISTED_FLAGS, Values.Effects.Flag.class);
+      new EnumMapping<>(Effects.Flag.class, Values.Effects.Flag.class);
 
   private StatementCodec() {}
 
@@ -67,23 +63,16 @@ public final class StatementCodec {
     var builder = Values.Effects.newBuilder();
     ifPresent(effects.readTables(), tables -> builder.setReadTables(encodeTables(tables)));
     ifPresent(effects.writtenTables(), tables -> builder.setWrittenTables(encodeTables(tables)));
-    effects.flags().stream()
-        .filter(LISTED_FLAGS::contains)
-        .forEach(flag -> builder.addFlags(FLAGS.encodeValue(flag)));
-    builder.setScansUnlockedRows(effects.hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS));
+    effects.flags().forEach(flag -> builder.addFlags(FLAGS.encodeValue(flag)));
     ifPresent(effects.rowTarget(), row -> builder.setRowTarget(RowTargetCodec.encodeTarget(row)));
     return builder.build();
   }
 
   private static Effects decodeEffects(Values.Effects effects) {
-    var flags = new HashSet<>(mapList(effects.getFlagsList(), FLAGS::decodeValue));
-    if (effects.getScansUnlockedRows()) {
-      flags.add(Effects.Flag.SCANS_UNLOCKED_ROWS);
-    }
     return new Effects(
         effects.hasReadTables() ? decodeTables(effects.getReadTables()) : null,
         effects.hasWrittenTables() ? decodeTables(effects.getWrittenTables()) : null,
-        flags,
+        Set.copyOf(mapList(effects.getFlagsList(), FLAGS::decodeValue)),
         effects.hasRowTarget() ? RowTargetCodec.decodeTarget(effects.getRowTarget()) : null);
   }
 

@@ -4,21 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnknownFieldSet;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
-import io.kiloshard.core.shard.TableSet;
-import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.protocol.wire.Requests;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -59,32 +53,6 @@ class MessageSchemaTest {
           output.writeBytes(current);
         },
         requestDecoder::decodeRequest);
-  }
-
-  /** These bytes were written under RPC version 3, and must stay valid while it is supported. */
-  @Test
-  void readsTheMessagesOfAnOlderPeer() {
-    assertThat(
-            requestDecoder.decodeRequest(
-                parseHex("00000017080342130803120b08051106000000000000001802200e")))
-        .isEqualTo(
-            new ShardRequest.End(
-                3,
-                ShardRequest.Step.PREPARE,
-                new TransactionId(5, 6),
-                List.of(2),
-                7,
-                TableSet.ALL,
-                BucketSet.ALL,
-                Map.of()));
-    assertThat(
-            ShardReplyCodec.decodeReply(parseHex("000000130a111206434f4d4d4954290900000000000000")))
-        .usingRecursiveComparison()
-        .isEqualTo(new ShardReply.Completed(RowBatch.EMPTY, "COMMIT", 0, List.of(), 9));
-  }
-
-  private static ByteBuf parseHex(String hex) {
-    return Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex));
   }
 
   private <T> void checkRoundTrips(

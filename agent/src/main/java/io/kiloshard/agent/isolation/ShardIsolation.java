@@ -408,7 +408,7 @@ public final class ShardIsolation {
         () -> {
           cut.isTaken = true;
           cut.endHold();
-          return Completed.ofCommand(cut.request.getSerializableTag(), 0);
+          return Completed.ofCommand("", 0);
         });
   }
 

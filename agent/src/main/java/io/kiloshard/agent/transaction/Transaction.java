@@ -468,11 +468,7 @@ public final class Transaction extends TransactionPart {
             PreparedFootprints.createCommand(writes.listFootprints()).stream().toList(),
             CommitCounter.createMarkCommand(),
             Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))
-        .thenApply(
-            reply ->
-                needsVisibleCommit && reply instanceof Completed completed
-                    ? completed.withHints(Set.of(CommitHint.NEEDS_VISIBLE_COMMIT))
-                    : translateErrors(reply));
+        .thenApply(this::translateErrors);
   }
 
   @Override

@@ -49,8 +49,7 @@ final class Handshake {
     if (peerHello == null) {
       peerHello = ByteBufUtil.getBytes(payload);
       int max = payload.readInt();
-      // The hello of version 2 ends after the nonce.
-      int min = payload.skipBytes(NONCE_BYTES).isReadable() ? payload.readInt() : max;
+      int min = payload.skipBytes(NONCE_BYTES).readInt();
       version = security.versions().negotiateVersion(new VersionRange(min, max));
       if (isClient) {
         sendProof(channel, peerHello);

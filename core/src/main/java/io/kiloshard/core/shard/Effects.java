@@ -34,11 +34,6 @@ public record Effects(
     UNBATCHABLE,
     /** Advances a sequence. */
     CALLS_NEXTVAL,
-    /**
-     * PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. Only the
-     * agents of earlier releases read this flag.
-     */
-    STRING_LITERAL,
     /** PostgreSQL checks the domains inside an array, row or range literal once, at Parse. */
     CONTAINER_LITERAL,
     /** Names a type whose conversion evaluates a CHECK that reads the time. */
@@ -74,10 +69,7 @@ public record Effects(
 
   /** The default: any table and any literal, but no use of the backend's own state. */
   public static final Effects UNKNOWN =
-      new Effects(
-          null,
-          null,
-          Set.of(Flag.STRING_LITERAL, Flag.CONTAINER_LITERAL, Flag.CASTS_WITH_TIME_CHECK));
+      new Effects(null, null, Set.of(Flag.CONTAINER_LITERAL, Flag.CASTS_WITH_TIME_CHECK));
 
   /** For a statement that reads no row of a user's table, and so waits for no fence. */
   public static final Effects READS_CATALOGS =

@@ -194,12 +194,7 @@ public sealed interface ShardReply {
     /** The part has a reservation on an escrow row, which a decision shard commits in a group. */
     HAS_RESERVATIONS,
     /** The host has no CPU time to spare for the additional work of a one-round commit. */
-    HOST_BUSY,
-    /**
-     * In the reply to PREPARE: no fence covers the part, so a proxy of an earlier release must wait
-     * for its end.
-     */
-    NEEDS_VISIBLE_COMMIT
+    HOST_BUSY
   }
 
   /** Why a request was not executed. */

@@ -237,7 +237,7 @@ public sealed interface ShardRequest {
    *     snapshots
    * @param timeoutMillis after which the shard gives up a cut that still holds commits
    * @param isSerializable whether the shard only exports a snapshot for one SERIALIZABLE
-   *     transaction, with no second round. The reply then has {@link #getSerializableTag}
+   *     transaction, with no second round.
    */
   record ReserveCut(
       int shardId,
@@ -254,14 +254,6 @@ public sealed interface ShardRequest {
     public static ReserveCut ofSerializable(int shardId, long cutId, boolean isDeferrable) {
       return new ReserveCut(
           shardId, cutId, TableSet.EMPTY, false, false, false, 0, true, isDeferrable);
-    }
-
-    /**
-     * Returns the command tag that confirms such an export. The agent of an earlier release replies
-     * without it.
-     */
-    public String getSerializableTag() {
-      return isDeferrable ? "DEFERRABLE" : "SERIALIZABLE";
     }
   }
 

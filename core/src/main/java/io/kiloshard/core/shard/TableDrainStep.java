@@ -42,11 +42,7 @@ public record TableDrainStep(List<TableName> tables, long maxStartMillis, int de
         : null;
   }
 
-  /** A proxy of an earlier release sends only the first. */
   private static long parseArgument(ShardCall call, int index) {
-    byte[][] values = call.parameters().values();
-    return index < values.length
-        ? Long.parseLong(new String(values[index], StandardCharsets.UTF_8))
-        : 0;
+    return Long.parseLong(new String(call.parameters().values()[index], StandardCharsets.UTF_8));
   }
 }

@@ -147,10 +147,11 @@ class RpcTest {
   }
 
   @Test
-  void namesBothRangesIfNoVersionIsCommon() {
-    try (var server = startServer(new VersionRange(1, 2))) {
+  void refusesThePreviousVersionAndNamesTheUpgradeStep() {
+    try (var server = startServer(new VersionRange(3, 3))) {
       assertThat(getFailure(RpcConnection.connect(loop, server.getAddress(), SECURITY)))
-          .hasMessageContaining("the peer speaks RPC versions 1 to 2, and this node 3 to");
+          .hasMessageContaining("the peer speaks RPC versions 3 to 3, and this node 4 to")
+          .hasMessageContaining("stop every node");
     }
   }
 

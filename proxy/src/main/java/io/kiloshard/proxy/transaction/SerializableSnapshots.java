@@ -31,9 +31,7 @@ record SerializableSnapshots(Cut cut, boolean isDeferrable) {
                   .sendRequest(request)
                   .thenApply(
                       reply ->
-                          reply instanceof ShardReply.Completed completed
-                              && completed.commandTag().equals(request.getSerializableTag())
-                              && exportedShardIds.add(shardId));
+                          reply instanceof ShardReply.Completed && exportedShardIds.add(shardId));
             });
     return CompletableFuture.anyOf(exports, client.scheduleDelay(SILENCE_MILLIS))
         .thenApply(

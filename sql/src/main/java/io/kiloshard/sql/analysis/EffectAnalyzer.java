@@ -59,11 +59,9 @@ public final class EffectAnalyzer {
     for (Token token : tokens) {
       if (token.isIdentifier()) {
         names.add(token.value());
-      } else if (token.kind() == TokenKind.STRING) {
-        flags.add(Effects.Flag.STRING_LITERAL);
-        if (CONTAINER_START.matcher(token.value()).lookingAt()) {
-          flags.add(Effects.Flag.CONTAINER_LITERAL);
-        }
+      } else if (token.kind() == TokenKind.STRING
+          && CONTAINER_START.matcher(token.value()).lookingAt()) {
+        flags.add(Effects.Flag.CONTAINER_LITERAL);
       }
     }
     List<Source> sources =

@@ -52,7 +52,7 @@ class EffectAnalyzerTest {
     SELECT U&"txid\\005fcurrent"()              | UNBATCHABLE       | true
     SELECT nextval('tickets')                  | CALLS_NEXTVAL     | true
     SELECT ' {1}'::int[]                       | CONTAINER_LITERAL | true
-    SELECT $1 -- '                             | STRING_LITERAL    | false
+    SELECT $1 -- '{1}'                         | CONTAINER_LITERAL | false
     DELETE FROM regions                        | SCANS_ROWS        | true
     INSERT INTO regions VALUES (1)             | SCANS_ROWS        | false
     """)
