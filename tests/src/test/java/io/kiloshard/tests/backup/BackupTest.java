@@ -48,6 +48,7 @@ class BackupTest {
   static void startCluster() {
     cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

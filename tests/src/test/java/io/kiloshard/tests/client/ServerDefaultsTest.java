@@ -35,6 +35,7 @@ class ServerDefaultsTest {
   static void startCluster() {
     cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

@@ -48,6 +48,7 @@ class AdoptionTest {
     Instant timeBeforeDelete;
     try (TestCluster cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withProxies(1)

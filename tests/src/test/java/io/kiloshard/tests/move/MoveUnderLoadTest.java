@@ -51,6 +51,7 @@ class MoveUnderLoadTest {
   static void startCluster() {
     cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(SHARD_COUNT)
             .withAgents(SHARD_COUNT)
             .withProxies(2)
