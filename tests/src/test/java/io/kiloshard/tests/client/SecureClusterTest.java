@@ -56,6 +56,7 @@ class SecureClusterTest {
   static void startCluster() throws Exception {
     cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(1)
             .withStandbys(1)

@@ -35,6 +35,7 @@ class OldDiskBackupTest {
   static void startCluster() {
     cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withAgents(2)
             .withProxies(1)

@@ -35,6 +35,7 @@ class InterruptedMembershipTest {
   static void startCluster() throws SQLException {
     cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(1)
             .withAgents(1)
             .withProxies(1)

@@ -16,6 +16,7 @@ class ControllerOutageTest {
   void commitsAfterTheLossOfAStandbyWhileNoControllerRuns() throws Exception {
     try (TestCluster cluster =
             TestCluster.builder()
+                .withRedundantControlNodes()
                 .withShards(1)
                 .withAgents(1)
                 .withStandbys(1)

@@ -51,6 +51,7 @@ class FailoverTest extends FailoverFixture {
   void pagesThatWaitedForAFailoverDoNotQueryEveryShard() throws Exception {
     cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(4)
             .withAgents(4)
             .withStandbys(1)

@@ -18,6 +18,7 @@ class TlsFailoverTest extends FailoverFixture {
   void replacesASilentPrimaryAfterOneTimeout(@TempDir Path directory) throws Exception {
     cluster =
         TestCluster.builder()
+            .withRedundantControlNodes()
             .withShards(2)
             .withStandbys(1)
             .withTls(TestCertificates.createCertificate(directory, "host"))
