@@ -234,7 +234,7 @@ final class Batch {
     return count;
   }
 
-  private boolean hasWrites() {
+  boolean hasWrites() {
     return statements.size() > readCount;
   }
 

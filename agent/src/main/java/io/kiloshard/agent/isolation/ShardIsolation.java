@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Orders one shard's commits against its reads, so that no client sees part of a transaction. It
  * does no I/O itself. See docs/isolation.md. Confined to the event loop.
  *
- * <p>The shard has a logical clock. A cross-shard transaction's timestamp is the highest clock
- * among its shards, and a cut raises the clocks above every earlier timestamp.
+ * <p>A cross-shard transaction's timestamp is the highest that its shards have issued for it, and a cut raises the clocks above every earlier timestamp.
  */
 public final class ShardIsolation {
   private static final int MAX_RECENT_DECISION_COUNT = 1024;
@@ -63,12 +62,24 @@ public final class ShardIsolation {
   private final List<Fence> fences = new ArrayList<>();
   private final Map<TransactionId, PendingDecision> pendingDecisions = new LinkedHashMap<>();
   private final LinkedHashMap<TransactionId, Long> recentTimestamps = new LinkedHashMap<>();
-  private long clock;
+  private final ShardClock clock;
   private boolean refusesTransactionCuts;
 
-  public ShardIsolation(IsolationHost host) {
+  public ShardIsolation(IsolationHost host, ShardClock clock) {
+    this.clock = clock;
     this.host = host;
     history = new CommitHistory(host::getNanos);
+  }
+
+  public ShardClock getClock() {
+    return clock;
+  }
+
+  /** Issues the timestamp of a commit on this shard alone, which PostgreSQL gets next. */
+  public long issueCommitTimestamp(BucketSet writtenBuckets) {
+    long timestamp = clock.issueTimestamp();
+    clock.recordCommit(timestamp, writtenBuckets);
+    return timestamp;
   }
 
   /** Whether a statement with {@code footprint} would have to wait in {@link #passFences}. */
@@ -153,9 +164,10 @@ public final class ShardIsolation {
     return awaitCommitStart(writes.getUnion().tables())
         .thenCompose(
             _ -> {
-              Fence fence = addFence(name, writes, request.remoteTables(), clock);
+              long proposal = clock.issueTimestamp();
+              Fence fence = addFence(name, writes, request.remoteTables(), proposal);
               return name.isOneRound()
-                  ? cuts.awaitTurn(writes, fence.remoteTables, clock).thenApply(_ -> fence)
+                  ? cuts.awaitTurn(writes, fence.remoteTables, proposal).thenApply(_ -> fence)
                   : completedFuture(fence);
             });
   }
@@ -174,7 +186,7 @@ public final class ShardIsolation {
         history.recordUnknownCommits();
         cuts.abandonCuts(fence.writes, fence.remoteTables);
       }
-      clock = Math.max(clock, timestamp);
+      clock.recordCommit(timestamp, fence.writes.getUnion().buckets());
       // From now on every statement waits for all parts, so the commit's own duration is harmless.
       history
           .beginCommit(
@@ -208,9 +220,9 @@ public final class ShardIsolation {
     return awaitCommitStart(writes.getUnion().tables())
         .thenCompose(
             _ -> {
-              clock = Math.max(clock, request.timestamp());
+              clock.observeTimestamp(request.timestamp());
               writes.remoteBuckets = request.remoteBuckets();
-              var decision = new PendingDecision(writes, request.remoteTables(), clock);
+              var decision = new PendingDecision(writes, request.remoteTables(), clock.issueTimestamp());
               pendingDecisions.put(request.transactionId(), decision);
               return cuts.awaitTurn(writes, decision.remoteTables, decision.timestamp)
                   .thenCompose(_ -> sendDecision(request.transactionId(), decision, commit));
@@ -244,8 +256,8 @@ public final class ShardIsolation {
       return completedFuture(new Decision(Outcome.COMMITTED, findTimestamp(id)));
     }
     if (isOpen.getAsBoolean()) {
-      clock = Math.max(clock, minTimestamp);
-      return completedFuture(new Decision(Outcome.UNDECIDED, clock));
+      clock.observeTimestamp(minTimestamp);
+      return completedFuture(new Decision(Outcome.UNDECIDED, clock.getLastTimestamp()));
     }
     return decisionReader
         .get()
@@ -294,7 +306,7 @@ public final class ShardIsolation {
         () -> {
           startHold(cut);
           return Completed.ofCommand("", 0)
-              .withTimestamp(clock)
+              .withTimestamp(clock.getLastTimestamp())
               .withQuietNanos(history.getNanosSinceUnknownCommits());
         });
   }
@@ -305,7 +317,7 @@ public final class ShardIsolation {
     if (cut == null) {
       return completedFuture(CUT_LOST);
     }
-    clock = Math.max(clock, request.timestamp());
+    clock.observeTimestamp(request.timestamp());
     cuts.setTimestamp(cut, request.timestamp());
     CompletableFuture<Void> exported =
         awaitEarlierCommits(cut, request.timestamp()).thenCompose(_ -> exportSnapshot(cut));
@@ -366,6 +378,7 @@ public final class ShardIsolation {
             decision.writes.remoteBuckets,
             decision.writes.commitStartTime);
     entry.setMayBeVisible(true);
+    clock.recordCommit(decision.timestamp, decision.writes.getUnion().buckets());
     return commit
         .get()
         .thenApply(
@@ -384,7 +397,7 @@ public final class ShardIsolation {
 
   private Fence addFence(
       PreparedName name, WriteSet writes, TableSet remoteTables, long partTimestamp) {
-    var fence = new Fence(host, () -> clock, name, writes, remoteTables, partTimestamp);
+    var fence = new Fence(host, clock::getLastTimestamp, name, writes, remoteTables, partTimestamp);
     fences.add(fence);
     return fence;
   }
@@ -426,7 +439,7 @@ public final class ShardIsolation {
       cut.earlierLocalCommits = history.awaitLocalCommits(request.tables());
     }
     cut.holdStartTime = history.getTime();
-    cuts.startHold(cut, clock + 1);
+    cuts.startHold(cut, clock.getLastTimestamp() + 1);
     host.scheduleTask(
         () -> {
           if (cut.isHolding()) {

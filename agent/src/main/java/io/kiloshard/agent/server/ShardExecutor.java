@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.EntryFence;
@@ -146,7 +147,7 @@ public final class ShardExecutor {
             BatchSizer.start(runtime, metrics),
             pacer,
             CommitObserver.create(runtime, pageCache),
-            new ShardIsolation(new RuntimeIsolationHost(runtime, pool)),
+            new ShardIsolation(new RuntimeIsolationHost(runtime, pool), new ShardClock(() -> 0, 1)),
             new DeferrableTables(),
             new CompletableFuture<>());
     ShardExecutor executor =

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.isolation;
 
+import io.kiloshard.agent.isolation.ShardClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.agent.admission.RequestRegistry;
@@ -66,7 +67,7 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
     this.shardId = shardId;
     this.disk = disk;
     network = simulation.network;
-    isolation = new ShardIsolation(this);
+    isolation = new ShardIsolation(this, new ShardClock(() -> 0, 1));
     parts = new PartTable<>(shardId, this, isolation, requests, MAX_PREPARED_COUNT);
     disk.prepared.forEach(
         (id, name) ->
