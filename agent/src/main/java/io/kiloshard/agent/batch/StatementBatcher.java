@@ -233,7 +233,9 @@ final class StatementBatcher {
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
     batch.setWritesMayBeVisible(true);
-if (batch.hasWrites()) { shard.isolation().issueCommitTimestamp(writtenBuckets); }
+    if (batch.hasWrites()) {
+      shard.isolation().issueCommitTimestamp(writtenBuckets);
+    }
     ReplyFence.Commit commit = shard.writes().beginBatch(writtenBuckets);
     shard.restartOnFailure(
         batch

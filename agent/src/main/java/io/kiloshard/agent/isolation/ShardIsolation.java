@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Orders one shard's commits against its reads, so that no client sees part of a transaction. It
  * does no I/O itself. See docs/isolation.md. Confined to the event loop.
  *
- * <p>A cross-shard transaction's timestamp is the highest that its shards have issued for it, and a cut raises the clocks above every earlier timestamp.
+ * <p>A cross-shard transaction's timestamp is the highest that its shards have issued for it, and a
+ * cut raises the clocks above every earlier timestamp.
  */
 public final class ShardIsolation {
   private static final int MAX_RECENT_DECISION_COUNT = 1024;
@@ -222,7 +223,8 @@ public final class ShardIsolation {
             _ -> {
               clock.observeTimestamp(request.timestamp());
               writes.remoteBuckets = request.remoteBuckets();
-              var decision = new PendingDecision(writes, request.remoteTables(), clock.issueTimestamp());
+              var decision =
+                  new PendingDecision(writes, request.remoteTables(), clock.issueTimestamp());
               pendingDecisions.put(request.transactionId(), decision);
               return cuts.awaitTurn(writes, decision.remoteTables, decision.timestamp)
                   .thenCompose(_ -> sendDecision(request.transactionId(), decision, commit));

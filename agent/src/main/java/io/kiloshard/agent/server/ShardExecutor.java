@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.EntryFence;
@@ -25,6 +24,7 @@ import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;

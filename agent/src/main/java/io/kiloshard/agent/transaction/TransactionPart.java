@@ -175,7 +175,7 @@ public abstract class TransactionPart {
         .isolation
         .awaitCommitStart(writes.getUnion().tables())
         .thenRun(() -> commit.setMayBeVisible(true))
-.thenRun(() -> table.isolation.issueCommitTimestamp(writes.getUnion().buckets()))
+        .thenRun(() -> table.isolation.issueCommitTimestamp(writes.getUnion().buckets()))
         .thenCompose(_ -> sendCommit(null))
         .whenComplete((_, _) -> commit.finish());
   }

@@ -1,6 +1,5 @@
 package io.kiloshard.tests.isolation;
 
-import io.kiloshard.agent.isolation.ShardClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.agent.admission.RequestRegistry;
@@ -8,6 +7,7 @@ import io.kiloshard.agent.isolation.Cut;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.IsolationHost;
+import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.transaction.PartTable;
 import io.kiloshard.agent.transaction.TransactionPart;
