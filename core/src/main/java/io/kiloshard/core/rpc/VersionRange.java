@@ -14,7 +14,7 @@ public record VersionRange(int min, int max) {
     int version = Math.min(max, peer.max);
     if (version < Math.max(min, peer.min)) {
       throw new ProtocolException(
-          ("the peer speaks RPC versions %d to %d, and this node %d to %d; to upgrade, stop every node with 'kiloshard down', then run 'kiloshard up' of the newer build")
+          "the peer speaks RPC versions %d to %d, and this node %d to %d; to upgrade, stop every node with 'kiloshard down', then run 'kiloshard up' of the newer build"
               .formatted(peer.min, peer.max, min, max));
     }
     return version;
