@@ -203,24 +203,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
              -- REINDEX CONCURRENTLY creates and drops invalid copies without the catalog lock.
              FROM user_index WHERE indrelid = c.oid AND indisunique AND (indisvalid OR c.relkind = 'p')
             ORDER BY relname) AS unique_keys,
-         ARRAY(
-           SELECT json_build_object(
-                    'name', f.conname,
-                    'target', json_build_object('schema', tn.nspname, 'name', t.relname),
-                    'columns', json_agg(a.attname ORDER BY k.position),
-                    'target_columns', json_agg(ta.attname ORDER BY k.position),
-                    'assigns_columns', bool_or(f.confupdtype IN ('n', 'd') OR f.confdeltype IN ('n', 'd')),
-                    'assigns_defaults', bool_or('d' IN (f.confupdtype, f.confdeltype)),
-                    'cascades_updates', bool_or(f.confupdtype = 'c'),
-                    'cascades_deletes', bool_or(f.confdeltype = 'c'))
-             FROM pg_catalog.pg_constraint f
-            CROSS JOIN LATERAL unnest(f.conkey, f.confkey) WITH ORDINALITY k(source, target, position)
-             JOIN pg_catalog.pg_class t ON t.oid = f.confrelid
-             JOIN pg_catalog.pg_namespace tn ON tn.oid = t.relnamespace
-             JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = k.source
-             JOIN pg_catalog.pg_attribute ta ON ta.attrelid = t.oid AND ta.attnum = k.target
-            WHERE f.conrelid = c.oid AND f.contype = 'f'
-            GROUP BY f.conname, tn.nspname, t.relname) AS foreign_keys,
+         kiloshard.list_foreign_keys(c.oid) AS foreign_keys,
          ARRAY(
            SELECT json_build_object(
                     'name', tgname, 'function_oid', tgfoid::int8, 'function_name', proname,

@@ -1,10 +1,43 @@
 -- Access to the catalog and the DDL log, and the text and buckets that all shards compute alike.
 
+-- The foreign keys of a table, each as the JSON of a ForeignKey.
+CREATE OR REPLACE FUNCTION kiloshard.list_foreign_keys(relation oid) RETURNS json[]
+LANGUAGE sql STABLE
+RETURN ARRAY(
+  SELECT json_build_object(
+           'name', f.conname,
+           'target', json_build_object('schema', tn.nspname, 'name', t.relname),
+           'columns', json_agg(a.attname ORDER BY k.position),
+           'target_columns', json_agg(ta.attname ORDER BY k.position),
+           'assigns_columns', bool_or(f.confupdtype IN ('n', 'd') OR f.confdeltype IN ('n', 'd')),
+           'assigns_defaults', bool_or('d' IN (f.confupdtype, f.confdeltype)),
+           'cascades_updates', bool_or(f.confupdtype = 'c'),
+           'cascades_deletes', bool_or(f.confdeltype = 'c'))
+    FROM pg_constraint f
+   CROSS JOIN LATERAL unnest(f.conkey, f.confkey) WITH ORDINALITY k(source, target, position)
+    JOIN pg_class t ON t.oid = f.confrelid
+    JOIN pg_namespace tn ON tn.oid = t.relnamespace
+    JOIN pg_attribute a ON a.attrelid = relation AND a.attnum = k.source
+    JOIN pg_attribute ta ON ta.attrelid = t.oid AND ta.attnum = k.target
+   WHERE f.conrelid = relation AND f.contype = 'f'
+   GROUP BY f.conname, tn.nspname, t.relname);
+
+-- Adds the foreign keys to a catalog of commit 635fd07, which has none. The next change of the
+-- catalog stores the result. A migration cannot, because a prepared transaction may lock the row.
+CREATE OR REPLACE FUNCTION kiloshard.upgrade_catalog(document text) RETURNS text
+LANGUAGE sql STABLE
+RETURN CASE WHEN document ~ '"foreign_keys": ?[[]' THEN document ELSE (
+  SELECT jsonb_set(document::jsonb, '{tables}', coalesce(jsonb_agg(
+           entry || jsonb_build_object('foreign_keys', kiloshard.list_foreign_keys(
+             to_regclass(format('%I.%I', entry #>> '{name,schema}', entry #>> '{name,name}'))))
+           ORDER BY position), '[]'))::text
+    FROM jsonb_array_elements(document::jsonb -> 'tables') WITH ORDINALITY t(entry, position)) END;
+
 -- Serializes schema changes, and returns the newest catalog.
 CREATE OR REPLACE FUNCTION kiloshard.lock_catalog() RETURNS text
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT kiloshard.check_internal_call();
-  SELECT document FROM kiloshard.catalog FOR UPDATE;
+  SELECT kiloshard.upgrade_catalog(document) FROM kiloshard.catalog FOR UPDATE;
 $$;
 
 CREATE OR REPLACE FUNCTION kiloshard.store_catalog(new_version bigint, new_document text)

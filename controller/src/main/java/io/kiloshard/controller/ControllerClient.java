@@ -8,6 +8,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.rpc.RpcException;
 import io.kiloshard.core.rpc.RpcSecurity;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,7 +45,8 @@ public final class ControllerClient implements AutoCloseable {
         return client.call(
             controllers.getFirst().getRpcAddress(), method, request, replyType, CALL_TIMEOUT);
       } catch (SqlException e) {
-        if (!e.hasSqlState(SqlState.UNAVAILABLE) && !e.hasSqlState(SqlState.OUTCOME_UNKNOWN)) {
+        if ((e instanceof RpcException failure && failure.isVersionMismatch())
+            || (!e.hasSqlState(SqlState.UNAVAILABLE) && !e.hasSqlState(SqlState.OUTCOME_UNKNOWN))) {
           throw e;
         }
         controllers.addLast(controllers.removeFirst());

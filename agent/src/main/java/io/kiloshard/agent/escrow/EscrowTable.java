@@ -41,9 +41,7 @@ final class EscrowTable {
   EscrowTable(Table table) {
     columns = table.escrowColumns();
     mayCascadeToItself =
-        table.hasCascades()
-            && (table.foreignKeys() == null
-                || table.foreignKeys().stream().anyMatch(ForeignKey::hasAction));
+        table.hasCascades() && table.foreignKeys().stream().anyMatch(ForeignKey::hasAction);
     columnNames = columns.stream().map(EscrowColumn::name).toList();
     typeRanges =
         columnNames.stream()

@@ -96,14 +96,12 @@ final class ChangeDecoder {
   }
 
   private static List<String> listActionKeys(Catalog catalog, Table target) {
-    return catalog.tables().stream().anyMatch(table -> table.foreignKeys() == null)
-        ? target.columns().stream().map(Column::name).toList()
-        : catalog.tables().stream()
-            .flatMap(table -> Objects.requireNonNull(table.foreignKeys()).stream())
-            .filter(key -> key.target().equals(target.name()))
-            .filter(key -> key.cascadesUpdates() || key.assignsColumns())
-            .flatMap(key -> key.targetColumns().stream())
-            .toList();
+    return catalog.tables().stream()
+        .flatMap(table -> table.foreignKeys().stream())
+        .filter(key -> key.target().equals(target.name()))
+        .filter(key -> key.cascadesUpdates() || key.assignsColumns())
+        .flatMap(key -> key.targetColumns().stream())
+        .toList();
   }
 
   /**
@@ -241,8 +239,7 @@ final class ChangeDecoder {
   private static boolean mayChangeActions(Change update) {
     MovingTable moving = update.relation.moving;
     List<ForeignKey> keys = moving.table().foreignKeys();
-    return keys == null
-        || moving.hasKeyTrigger()
+    return moving.hasKeyTrigger()
         || mayChangeAny(
             update.relation.published,
             update.rows,

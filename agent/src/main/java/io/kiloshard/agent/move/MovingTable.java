@@ -154,16 +154,14 @@ record MovingTable(
     return catalog.tables().stream()
         .anyMatch(
             other ->
-                other.foreignKeys() == null
-                    || other.foreignKeys().stream()
-                        .filter(ForeignKey::hasAction)
-                        .anyMatch(
-                            key ->
-                                other.name().equals(table.name())
-                                        && key.columns().contains(columnName)
-                                    || (key.target().equals(table.name())
-                                            || key.target().equals(table.findPartitionRoot()))
-                                        && key.targetColumns().contains(columnName)));
+                other.foreignKeys().stream()
+                    .filter(ForeignKey::hasAction)
+                    .anyMatch(
+                        key ->
+                            other.name().equals(table.name()) && key.columns().contains(columnName)
+                                || (key.target().equals(table.name())
+                                        || key.target().equals(table.findPartitionRoot()))
+                                    && key.targetColumns().contains(columnName)));
   }
 
   /** Returns the columns that a trigger of {@code table} or of a related partition can assign. */

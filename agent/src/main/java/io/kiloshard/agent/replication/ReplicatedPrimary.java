@@ -3,7 +3,6 @@ package io.kiloshard.agent.replication;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
-import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
@@ -37,10 +36,7 @@ public final class ReplicatedPrimary {
   public static void install(AgentContext agent) {
     agent
         .getControlMethods()
-        .registerMethod(
-            Replication.PING_METHOD,
-            Empty.class,
-            _ -> new Replication.AgentVersion(SchemaMigrator.VERSION))
+        .registerMethod(Replication.PING_METHOD, Empty.class, _ -> new Empty())
         .registerMethod(
             Replication.ENABLE_LEASE_METHOD, Integer.class, id -> enableLease(agent.getShard(id)))
         .registerMethod(

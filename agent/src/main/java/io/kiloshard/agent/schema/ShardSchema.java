@@ -121,7 +121,7 @@ public final class ShardSchema {
 
   /** Makes the shard answer no query until its repair has stored a catalog. */
   public static void markCatalogForRepair(Connection connection) throws SQLException {
-    Catalog marked = readCatalog(connection).markForRepair();
+    Catalog marked = readStoredCatalog(connection).markForRepair();
     Queries.execute(connection, "SET LOCAL lock_timeout = '5s'");
     Queries.execute(
         connection,
@@ -137,9 +137,19 @@ public final class ShardSchema {
             .formatted(shard.primary()));
   }
 
+  /** Requires a migrated shard. */
   public static Catalog readCatalog(Connection connection) throws SQLException {
-    String document =
-        Queries.queryValue(connection, String.class, "SELECT document FROM kiloshard.catalog");
+    return queryCatalog(
+        connection, "SELECT kiloshard.upgrade_catalog(document) FROM kiloshard.catalog");
+  }
+
+  /** Works before the migration too, but the tables of the result may lack their foreign keys. */
+  public static Catalog readStoredCatalog(Connection connection) throws SQLException {
+    return queryCatalog(connection, "SELECT document FROM kiloshard.catalog");
+  }
+
+  private static Catalog queryCatalog(Connection connection, String sql) throws SQLException {
+    String document = Queries.queryValue(connection, String.class, sql);
     return Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
   }
 

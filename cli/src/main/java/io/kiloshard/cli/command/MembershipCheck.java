@@ -32,7 +32,7 @@ final class MembershipCheck {
       try (Connection connection =
           SuperuserConnections.openConnection(
               config, config.createShardNode(primary.get()).address(), TIMEOUT_SECONDS)) {
-        missingIds.addAll(ShardSchema.readCatalog(connection).shardIds());
+        missingIds.addAll(ShardSchema.readStoredCatalog(connection).shardIds());
       } catch (SQLException unreachable) {
         continue;
       }

@@ -7,8 +7,6 @@ import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.Address;
@@ -21,7 +19,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
@@ -58,7 +55,7 @@ final class RestartCommand implements Callable<Integer> {
       }
       checkSessionDefaults(cluster.getConfig(), waitForShards(job));
       cluster.restartSupervisor();
-      // Agents migrate the shards and create the users' roles, which proxies rely on.
+      // Agents create the users' roles, which proxies rely on.
       for (Role role :
           List.of(
               Role.METADATA, Role.ID_SERVER, Role.CONTROLLER, Role.AGENT, Role.SHARD, Role.PROXY)) {
@@ -148,11 +145,11 @@ final class RestartCommand implements Callable<Integer> {
       NodeConfig node,
       List<ClusterStatus.Shard> dependentShards)
       throws IOException, InterruptedException, SQLException {
-    var replicatedShards = new ArrayList<ClusterStatus.Shard>();
-    for (ClusterStatus.Shard shard : dependentShards) {
-      if (shard.nodes().size() > 1 && trySwitchPrimary(job, shard)) {
-        replicatedShards.add(shard);
-      }
+    List<ClusterStatus.Shard> replicatedShards =
+        dependentShards.stream().filter(shard -> shard.nodes().size() > 1).toList();
+    for (ClusterStatus.Shard shard : replicatedShards) {
+      ShardSwitchoverCommand.switchPrimary(
+          job, shard, null, /* force= */ false, /* isRestart= */ true);
     }
     if (node.role() != Role.SHARD || replicatedShards.isEmpty()) {
       if (node.role() == Role.SHARD && !dependentShards.isEmpty()) {
@@ -170,21 +167,6 @@ final class RestartCommand implements Callable<Integer> {
           /* isRestart= */ true);
     }
     waitForShards(job);
-  }
-
-  /** Returns false if the standbys' agents are not upgraded yet, and cannot open the shard. */
-  private static boolean trySwitchPrimary(AdminJob job, ClusterStatus.Shard shard)
-      throws IOException, InterruptedException {
-    try {
-      ShardSwitchoverCommand.switchPrimary(
-          job, shard, null, /* force= */ false, /* isRestart= */ true);
-      return true;
-    } catch (SqlException e) {
-      if (e.hasSqlState(SqlState.FEATURE_NOT_SUPPORTED)) {
-        return false;
-      }
-      throw e;
-    }
   }
 
   private static void drainShard(ClusterConfig config, NodeConfig node, int shardId)

@@ -22,10 +22,7 @@ final class AgentMonitor {
   private final ControlClient client;
   private final Duration timeout;
   private final Map<Address, Integer> unansweredCounts = new ConcurrentHashMap<>();
-  private final Map<Address, Integer> formatVersions = new ConcurrentHashMap<>();
-
-  /** Their last ping failed, so they may return with another release. */
-  private final Set<Address> failedAgents = ConcurrentHashMap.newKeySet();
+  private final Set<Address> answeredAgents = ConcurrentHashMap.newKeySet();
 
   AgentMonitor(ControlClient client, Duration failoverTimeout) {
     this.client = client;
@@ -38,33 +35,18 @@ final class AgentMonitor {
       unansweredCounts.merge(agent, 1, Integer::sum);
       client
           .callAsync(
-              agent.toSocketAddress(),
-              Replication.PING_METHOD,
-              new Empty(),
-              Replication.AgentVersion.class,
-              timeout)
-          .whenComplete(
-              (version, failure) -> {
-                if (failure != null) {
-                  failedAgents.add(agent);
-                  return;
-                }
-                formatVersions.put(agent, version.formatVersion());
-                failedAgents.remove(agent);
+              agent.toSocketAddress(), Replication.PING_METHOD, new Empty(), Empty.class, timeout)
+          .thenRun(
+              () -> {
+                answeredAgents.add(agent);
                 unansweredCounts.remove(agent);
               });
     }
   }
 
-  /** Also false unless the agent has reported that it can open {@code formatVersion}. */
-  boolean isKnownToRun(Address agent, int formatVersion) {
-    return formatVersions.getOrDefault(agent, -1) >= formatVersion && isResponsive(agent);
-  }
-
-  /** Tests whether the agent runs a release that cannot open {@code formatVersion}. */
-  boolean isOutdated(Address agent, int formatVersion) {
-    return !failedAgents.contains(agent)
-        && formatVersions.getOrDefault(agent, formatVersion) < formatVersion;
+  /** As {@link #isResponsive}, but false until the agent has answered once. */
+  boolean isKnownToRun(Address agent) {
+    return answeredAgents.contains(agent) && isResponsive(agent);
   }
 
   boolean isResponsive(Address agent) {

@@ -79,7 +79,6 @@ final class NodeSession implements AutoCloseable {
   private long lastEpoch;
   private String identity = "";
   private boolean stale;
-  private volatile int formatVersion;
   private boolean forked;
   private long replayLsn = -1;
   private long replayedSinceMillis;
@@ -157,11 +156,6 @@ final class NodeSession implements AutoCloseable {
     } catch (SQLException e) {
       throw closeAfterFailure(e);
     }
-  }
-
-  /** Returns 0 unless the server has the shard's data. Only a standby's value stays current. */
-  int getFormatVersion() {
-    return formatVersion;
   }
 
   long readLastWriter() {
@@ -305,11 +299,9 @@ final class NodeSession implements AutoCloseable {
 
   private void readShardRow() throws SQLException {
     try (var statement = connection.createStatement();
-        ResultSet row =
-            statement.executeQuery("SELECT stale, format_version FROM kiloshard.shard")) {
+        ResultSet row = statement.executeQuery("SELECT stale FROM kiloshard.shard")) {
       row.next();
       stale = row.getBoolean("stale");
-      formatVersion = row.getInt("format_version");
     }
   }
 

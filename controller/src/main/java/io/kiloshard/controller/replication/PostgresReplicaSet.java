@@ -48,9 +48,6 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private long routingVersion = -1;
   private long metadataGeneration;
 
-  /** The highest version of the bookkeeping in the last probe. */
-  private int formatVersion;
-
   PostgresReplicaSet(
       ClusterConfig config,
       MetadataStore store,
@@ -192,8 +189,6 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
               executor.execute(
                   () -> probeUntilAllHaveAnswered(name, session, statuses, firstProbes)));
     }
-    formatVersion =
-        probedSessions.values().stream().mapToInt(NodeSession::getFormatVersion).max().orElse(0);
     return statuses;
   }
 
@@ -210,17 +205,12 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
 
   @Override
   public boolean isAgentResponsive(String node) {
-    return agents.isResponsive(shard.getNode(node).agentAddress()) && !isAgentOutdated(node);
-  }
-
-  @Override
-  public boolean isAgentOutdated(String node) {
-    return agents.isOutdated(shard.getNode(node).agentAddress(), formatVersion);
+    return agents.isResponsive(shard.getNode(node).agentAddress());
   }
 
   @Override
   public boolean isAgentKnownToRun(String node) {
-    return agents.isKnownToRun(shard.getNode(node).agentAddress(), formatVersion);
+    return agents.isKnownToRun(shard.getNode(node).agentAddress());
   }
 
   @Override

@@ -52,11 +52,7 @@ interface ReplicaSet {
   /** Returns whether the node's host reports that nothing listens on its port. */
   boolean isStopped(String node);
 
-  /** False too if {@link #isAgentOutdated}, since such an agent serves nobody. */
   boolean isAgentResponsive(String node);
-
-  /** Returns whether the node's agent cannot open the shard, which a later release has migrated. */
-  boolean isAgentOutdated(String node);
 
   /** As {@link #isAgentResponsive}, but false until the agent has first answered this leader. */
   boolean isAgentKnownToRun(String node);

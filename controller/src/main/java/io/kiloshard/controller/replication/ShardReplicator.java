@@ -114,12 +114,6 @@ final class ShardReplicator {
       throw createRefusal(
           target == null ? "no standby is promotable" : target + " is not a promotable standby");
     }
-    if (names.stream().allMatch(replicas::isAgentOutdated)) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "the agent of %s cannot open the migrated shard; upgrade it first"
-              .formatted(names.getFirst()));
-    }
     // An agent that has just restarted may not have answered a ping yet, so the caller repeats
     // this.
     String successor =

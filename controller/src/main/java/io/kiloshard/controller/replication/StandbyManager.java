@@ -101,7 +101,7 @@ final class StandbyManager {
     if (!applicationNames.equals(primary.requiredStandbys())) {
       replicas.requireStandbys(primaryName, applicationNames);
     }
-    // A controller of an earlier release makes a standby promotable under the node's name.
+    // In the stored state of commit 593509b0, a promotable standby uses the node's name.
     required.forEach(
         (name, applicationName) -> {
           NodeStatus standby = statuses.get(name);

@@ -59,9 +59,7 @@ public final class AgentClient {
             new Empty(),
             PreparedTransactions.class,
             REPORT_TIMEOUT)
-        .thenApply(
-            reply ->
-                Optional.ofNullable(reply.writingShardIds()).map(ids -> ids.contains(shard.id())))
+        .thenApply(reply -> Optional.of(reply.writingShardIds().contains(shard.id())))
         .exceptionally(_ -> Optional.empty())
         .join();
   }

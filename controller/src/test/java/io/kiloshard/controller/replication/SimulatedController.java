@@ -185,11 +185,6 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
-  public boolean isAgentOutdated(String node) {
-    return false;
-  }
-
-  @Override
   public void drainAgent(String node, boolean isRestart) {
     simulation.interleaveFaults();
   }

@@ -3,7 +3,6 @@ package io.kiloshard.core.catalog;
 import io.kiloshard.core.catalog.Table.Kind;
 import io.kiloshard.core.error.SqlException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -14,8 +13,7 @@ public final class ForeignKeyLocality {
   /** Returns the error for the first foreign key of {@code catalog} that reaches other buckets. */
   public static Optional<SqlException> findViolation(Catalog catalog) {
     for (Table table : catalog.tables()) {
-      for (ForeignKey key :
-          Objects.requireNonNullElse(table.foreignKeys(), List.<ForeignKey>of())) {
+      for (ForeignKey key : table.foreignKeys()) {
         Table target = catalog.findTable(key.target()).orElseThrow();
         if (!isLocal(table, key.columns(), target, key.targetColumns())) {
           return Optional.of(createError(table, key.columns(), target));

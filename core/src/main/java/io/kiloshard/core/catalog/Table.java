@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns in the order of {@code SELECT *}
  * @param hasDeferrableConstraints if so, writes to the table never share a commit
  * @param hasCascades whether a foreign key action can write other rows when this table is written
- * @param foreignKeys null if the release that stored the catalog did not record them
- * @param writeRules null if there are none, or if that release did not record them
+ * @param writeRules null if there are none, or if the release that stored the catalog did not
+ *     record them
  */
 public record Table(
     TableName name,
@@ -35,7 +35,7 @@ public record Table(
     boolean hasDeferrableConstraints,
     boolean hasCascades,
     List<GlobalIndex> globalIndexes,
-    @Nullable List<ForeignKey> foreignKeys,
+    List<ForeignKey> foreignKeys,
     List<GlobalUniqueKey> globalUniqueKeys,
     List<Trait> traits,
     List<EscrowColumn> escrowColumns,
@@ -73,7 +73,7 @@ public record Table(
       boolean hasDeferrableConstraints,
       boolean hasCascades,
       List<GlobalIndex> globalIndexes,
-      @Nullable List<ForeignKey> foreignKeys,
+      List<ForeignKey> foreignKeys,
       List<GlobalUniqueKey> globalUniqueKeys,
       List<Trait> traits,
       List<EscrowColumn> escrowColumns) {

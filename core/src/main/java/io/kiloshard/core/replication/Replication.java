@@ -1,8 +1,6 @@
 package io.kiloshard.core.replication;
 
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
@@ -51,21 +49,7 @@ public final class Replication {
   /** As {@link #DRAIN_METHOD}, but session-level advisory locks do not make it fail. */
   public static final String RESTART_DRAIN_METHOD = "replication.drain_for_restart";
 
-  /**
-   * The reply to {@link #PING_METHOD}.
-   *
-   * @param formatVersion the newest version of a shard's bookkeeping that the agent can open
-   */
-  public record AgentVersion(int formatVersion) {
-    /** That of the last release whose reply is empty. */
-    private static final int UNREPORTED_VERSION = 3;
-
-    public AgentVersion {
-      formatVersion = Math.max(formatVersion, UNREPORTED_VERSION);
-    }
-  }
-
-  /** Agent method that returns its {@link AgentVersion}. */
+  /** Agent method with an empty request and reply. */
   public static final String PING_METHOD = "replication.ping";
 
   /** In the data directory. PostgreSQL would log a password that is part of primary_conninfo. */
@@ -90,15 +74,7 @@ public final class Replication {
   /** Calls {@link #RESTART_DRAIN_METHOD} if {@code isRestart}, otherwise {@link #DRAIN_METHOD}. */
   public static void drainShard(
       ControlClient client, InetSocketAddress agent, int shardId, boolean isRestart) {
-    try {
-      client.call(agent, isRestart ? RESTART_DRAIN_METHOD : DRAIN_METHOD, shardId, Empty.class);
-    } catch (SqlException e) {
-      if (!isRestart || !e.hasSqlState(SqlState.UNDEFINED_OBJECT)) {
-        throw e;
-      }
-      // An agent of an earlier release lacks the method.
-      client.call(agent, DRAIN_METHOD, shardId, Empty.class);
-    }
+    client.call(agent, isRestart ? RESTART_DRAIN_METHOD : DRAIN_METHOD, shardId, Empty.class);
   }
 
   /**

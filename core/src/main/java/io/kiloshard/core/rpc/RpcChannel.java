@@ -70,6 +70,7 @@ final class RpcChannel extends ByteToMessageDecoder {
   private final FragmentAssembler fragmentAssembler;
   private @Nullable Handshake handshake;
   private int version;
+  private boolean hasVersionMismatch;
   private @Nullable String closeReason;
   private int ticksSinceRead;
   private int ticksSinceWrite;
@@ -122,6 +123,10 @@ final class RpcChannel extends ByteToMessageDecoder {
     } else {
       payload.release();
     }
+  }
+
+  boolean hasVersionMismatch() {
+    return hasVersionMismatch;
   }
 
   int getVersion() {
@@ -295,6 +300,11 @@ final class RpcChannel extends ByteToMessageDecoder {
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (failure.getCause() instanceof IOException cause) {
       LOG.warn("Closing the RPC connection with {}: {}", channel.remoteAddress(), cause.toString());
+      if (cause instanceof VersionRange.MismatchException) {
+        hasVersionMismatch = true;
+        close(String.valueOf(cause.getMessage()));
+        return;
+      }
     } else if (!(failure instanceof IOException)) {
       LOG.error("Closing the RPC connection with {}", channel.remoteAddress(), failure);
     }

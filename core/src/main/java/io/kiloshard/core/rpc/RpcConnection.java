@@ -280,7 +280,10 @@ public final class RpcConnection {
     @Override
     public void handleClosed(String reason) {
       connected.completeExceptionally(
-          createUnreachableError(peerName, "handshake failed: " + reason));
+          new RpcException(
+              SqlState.UNAVAILABLE,
+              "cannot reach " + peerName + ": handshake failed: " + reason,
+              channel.hasVersionMismatch()));
       closeReason = reason;
       var error =
           new RpcException(

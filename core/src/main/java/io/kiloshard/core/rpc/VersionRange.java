@@ -13,10 +13,19 @@ public record VersionRange(int min, int max) {
   int negotiateVersion(VersionRange peer) throws ProtocolException {
     int version = Math.min(max, peer.max);
     if (version < Math.max(min, peer.min)) {
-      throw new ProtocolException(
+      throw new MismatchException(
           "the peer speaks RPC versions %d to %d, and this node %d to %d; to upgrade, stop every node with 'kiloshard down', then run 'kiloshard up' of the newer build"
               .formatted(peer.min, peer.max, min, max));
     }
     return version;
+  }
+
+  /** The two nodes have no version in common. */
+  static final class MismatchException extends ProtocolException {
+    private static final long serialVersionUID = 1L;
+
+    MismatchException(String message) {
+      super(message);
+    }
   }
 }

@@ -3,16 +3,14 @@ package io.kiloshard.core.shard;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An agent's reply to {@link #METHOD}.
  *
  * @param namesByShard one entry for each shard that it is serving
- * @param writingShardIds those with an open or prepared write transaction. Release 593509b0 omits
- *     it
+ * @param writingShardIds those with an open or prepared write transaction
  */
 public record PreparedTransactions(
-    Map<Integer, List<PreparedName>> namesByShard, @Nullable Set<Integer> writingShardIds) {
+    Map<Integer, List<PreparedName>> namesByShard, Set<Integer> writingShardIds) {
   public static final String METHOD = "recovery.list_prepared";
 }

@@ -119,11 +119,11 @@ public record ShardStatement(
 
   /** Creates a statement that needs no bucket filter, and writes or locks rows of one table. */
   public static ShardStatement ofTableWrite(Table table, String sql, int... parameterTypes) {
-    List<ForeignKey> keys = table.foreignKeys();
     List<TableName> readTables =
-        keys == null || table.hasTrait(Table.Trait.TRIGGERS)
+        table.hasTrait(Table.Trait.TRIGGERS)
             ? null
-            : Stream.concat(Stream.of(table.name()), keys.stream().map(ForeignKey::target))
+            : Stream.concat(
+                    Stream.of(table.name()), table.foreignKeys().stream().map(ForeignKey::target))
                 .toList();
     return new ShardStatement(
         sql,

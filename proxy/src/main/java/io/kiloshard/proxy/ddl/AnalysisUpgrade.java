@@ -11,7 +11,6 @@ import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.RoutineAnalyzer;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,14 +23,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repeats the analysis of functions, views and write rules when a proxy starts, because the stored
- * catalog has the results of whichever release made the last schema change. During an upgrade, it
- * does so again for each catalog that an earlier release has stored or relayed.
+ * catalog has the results of whichever release made the last schema change.
  */
 public final class AnalysisUpgrade {
   private static final Logger LOG = LoggerFactory.getLogger(AnalysisUpgrade.class);
   private static final int FIRST_ATTEMPT_TIMEOUT_SECONDS = 15;
   private static final int MAX_RETRY_DELAY_SECONDS = 30;
-  private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
   private static final DdlStatement.SchemaChange NO_CHANGE =
       new DdlStatement.SchemaChange("SELECT", ChangeKind.OTHER);
 
@@ -45,11 +42,7 @@ public final class AnalysisUpgrade {
     var firstAttempt = new CompletableFuture<Void>();
     Thread.ofVirtual()
         .name("analysis-upgrade")
-        .start(
-            () -> {
-              upgradeWithRetry(session, firstAttempt);
-              watchCatalog(session);
-            });
+        .start(() -> upgradeWithRetry(session, firstAttempt));
     return firstAttempt.completeOnTimeout(null, FIRST_ATTEMPT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -59,27 +52,6 @@ public final class AnalysisUpgrade {
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(Math.min(attempt, MAX_RETRY_DELAY_SECONDS)));
     }
     firstAttempt.complete(null);
-  }
-
-  private static void watchCatalog(OwnerSession session) {
-    long checkedVersion = 0;
-    while (!session.client().getEventLoop().isShuttingDown()) {
-      Catalog catalog = session.client().getView().getCatalog();
-      if (catalog.version() != checkedVersion && lacksAnalysis(catalog)) {
-        LOG.info("Catalog version {} comes from an earlier release", catalog.version());
-        upgradeWithRetry(session, new CompletableFuture<>());
-      }
-      checkedVersion = catalog.version();
-      LockSupport.parkNanos(WATCH_INTERVAL.toNanos());
-    }
-  }
-
-  private static boolean lacksAnalysis(Catalog catalog) {
-    return catalog.tables().stream()
-            .anyMatch(table -> WriteRulesBuilder.needsRules(table) && table.writeRules() == null)
-        || catalog.routines().stream()
-            .anyMatch(
-                routine -> routine.scope() != Routine.Scope.REFUSED && routine.access() == null);
   }
 
   /** Returns false if another attempt is needed. */
@@ -97,14 +69,7 @@ public final class AnalysisUpgrade {
           .isPresent()) {
         session.runAction(
             (gateway, settings) ->
-                new DdlEngine()
-                    .changeCatalog(
-                        gateway,
-                        settings,
-                        (access, stored) -> {
-                          session.client().getView().replaceCatalog(stored);
-                          return storeAnalysis(access, stored);
-                        }));
+                new DdlEngine().changeCatalog(gateway, settings, AnalysisUpgrade::storeAnalysis));
       }
       return true;
     } catch (CompletionException | SqlException e) {

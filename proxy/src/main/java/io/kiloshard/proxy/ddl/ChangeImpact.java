@@ -173,7 +173,7 @@ final class ChangeImpact {
     return Stream.of(
             Stream.of(table.name()),
             Stream.ofNullable(table.parent()),
-            Stream.ofNullable(table.foreignKeys()).flatMap(List::stream).map(ForeignKey::target))
+            table.foreignKeys().stream().map(ForeignKey::target))
         .flatMap(names -> names)
         .toList();
   }

@@ -193,7 +193,7 @@ final class RoutineRules {
   private static boolean followsReferenceTable(
       Catalog catalog, Table table, Set<TableName> visited) {
     return visited.add(table.name())
-        && Objects.requireNonNull(table.foreignKeys()).stream()
+        && table.foreignKeys().stream()
             .filter(ForeignKey::hasAction)
             .flatMap(key -> catalog.findTable(key.target()).stream())
             .anyMatch(

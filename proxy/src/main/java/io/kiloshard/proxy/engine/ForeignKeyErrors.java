@@ -1,12 +1,9 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.WriteRules;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import java.util.List;
-import java.util.Objects;
 
 /** Translates the errors of a statement whose rows are stored in several parts. */
 public final class ForeignKeyErrors {
@@ -20,9 +17,8 @@ public final class ForeignKeyErrors {
               + error.getMessage(),
           "Insert fewer rows in each statement, or list them in VALUES.");
     }
-    List<ForeignKey> keys = Objects.requireNonNullElse(table.foreignKeys(), List.of());
     return error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)
-            && keys.stream()
+            && table.foreignKeys().stream()
                 .anyMatch(
                     key ->
                         key.target().equals(table.name())

@@ -160,13 +160,6 @@ public final class ClusterView {
     }
   }
 
-  /** Replaces a copy of {@code stored} from an earlier release's agent, which omits new fields. */
-  public synchronized void replaceCatalog(Catalog stored) {
-    if (stored.version() == getCatalog().version() && !stored.equals(catalogs.planning())) {
-      catalogs = new Catalogs(stored, stored, List.of());
-    }
-  }
-
   public void expectRestart(List<Integer> shardIds) {
     restart = new Restart(shardIds, System.nanoTime());
   }

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -75,10 +74,9 @@ public final class ForeignKeyReach {
   /** The predicates tell whether the write can store, or remove, a value of the given columns. */
   private void addWrite(
       Table table, Predicate<List<String>> storesKey, Predicate<List<String>> removesKey) {
-    if (table.foreignKeys() == null
-        || !Collections.disjoint(
-            table.traits(),
-            List.of(Table.Trait.TRIGGERS, Table.Trait.PARTITIONED, Table.Trait.PARTITION))) {
+    if (!Collections.disjoint(
+        table.traits(),
+        List.of(Table.Trait.TRIGGERS, Table.Trait.PARTITIONED, Table.Trait.PARTITION))) {
       hasUnknownChecks = true;
       hasUnknownChanges |= table.hasIndirectWrites();
       mayFireOtherTriggers |= table.canShareCommit() && mayReachTrigger(table, removesKey);
@@ -90,8 +88,7 @@ public final class ForeignKeyReach {
       }
     }
     for (Table other : catalog.tables()) {
-      for (ForeignKey key :
-          Objects.requireNonNullElse(other.foreignKeys(), List.<ForeignKey>of())) {
+      for (ForeignKey key : other.foreignKeys()) {
         if (key.target().equals(table.name()) && removesKey.test(key.targetColumns())) {
           addCheck(other, other, key, table);
           if (key.hasAction() && changedTables.add(other.name())) {

@@ -298,11 +298,7 @@ public final class WriteReach {
       return;
     }
     for (Table child : catalog.tables()) {
-      List<ForeignKey> keys = child.foreignKeys();
-      if (keys == null && write.table.hasCascades()) {
-        markUnknown();
-      }
-      for (ForeignKey key : Objects.requireNonNullElse(keys, List.<ForeignKey>of())) {
+      for (ForeignKey key : child.foreignKeys()) {
         if (key.hasAction()
             && catalog.findTable(key.target()).filter(write.table::mayShareRows).isPresent()) {
           boolean isDelete = write.event == Event.DELETE;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
@@ -20,7 +19,6 @@ import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
 import java.util.List;
-import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -224,8 +222,7 @@ public final class ReferenceWritePlan {
   public List<ResultColumn> listUndividedKeyColumns() {
     if (isInsert
         || !assignedNames.isEmpty()
-        || Objects.requireNonNullElse(table.foreignKeys(), List.<ForeignKey>of()).stream()
-            .noneMatch(key -> key.target().equals(table.name()))) {
+        || table.foreignKeys().stream().noneMatch(key -> key.target().equals(table.name()))) {
       return List.of();
     }
     List<ResultColumn> columns =

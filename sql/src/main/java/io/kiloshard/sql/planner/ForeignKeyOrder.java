@@ -155,10 +155,9 @@ final class ForeignKeyOrder {
   static List<ForeignKey> listKeys(Catalog catalog, Block childWrite, Block parentWrite) {
     Table child = childWrite.findWrittenTable();
     Table parent = parentWrite.findWrittenTable();
-    List<ForeignKey> keys = child == null ? null : child.foreignKeys();
-    return keys == null || parent == null
+    return child == null || parent == null
         ? List.of()
-        : keys.stream()
+        : child.foreignKeys().stream()
             .filter(key -> catalog.findTable(key.target()).filter(parent::mayShareRows).isPresent())
             .toList();
   }

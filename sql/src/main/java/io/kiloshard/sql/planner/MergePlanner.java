@@ -32,7 +32,6 @@ import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
@@ -325,7 +324,7 @@ final class MergePlanner {
         || table.hasTrait(Table.Trait.TRIGGERS)) {
       return;
     }
-    for (ForeignKey key : Objects.requireNonNullElse(table.foreignKeys(), List.<ForeignKey>of())) {
+    for (ForeignKey key : table.foreignKeys()) {
       List<String> writtenKeys =
           !key.hasAction() || !key.target().equals(table.name())
               ? List.of()

@@ -67,7 +67,7 @@ public final class InsertDefaults {
    * so can assign another value on each shard.
    */
   public static boolean computesDefaultInAction(Table table) {
-    return Objects.requireNonNullElse(table.foreignKeys(), List.<ForeignKey>of()).stream()
+    return table.foreignKeys().stream()
         .filter(ForeignKey::assignsDefaults)
         .flatMap(key -> key.columns().stream())
         .flatMap(name -> table.findColumn(name).stream())

@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.cli.local.LocalTopology;
+import io.kiloshard.core.catalog.ForeignKey;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.NodeConfig;
@@ -20,7 +23,6 @@ import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.EmptyCluster;
-import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,9 +32,13 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** Opens the data that commit 635fd07 wrote. The fixture's README describes its state. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ReleasedDataTest {
   private static final Path FIXTURE = Path.of("src/test/resources/cluster-635fd07");
   private static final int MOVING_BUCKET = 469;
@@ -156,44 +162,15 @@ class ReleasedDataTest {
     }
   }
 
+  /** Runs before the tests whose schema changes store a new catalog. */
   @Test
-  void runningProxyCompletesACatalogFromAnEarlierRelease() throws SQLException {
-    waitForMove();
-    try (Connection connection = cluster.openConnection()) {
-      executeSql(
-          connection,
-          "CREATE TABLE members (id bigserial PRIMARY KEY, email text UNIQUE) WITH (shard_key = 'id')",
-          "CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
-          "CREATE TRIGGER keep_row BEFORE UPDATE ON members FOR EACH ROW EXECUTE FUNCTION keep_row()");
-      // An earlier proxy stores no write rules, and an earlier agent drops the stored ones.
-      for (boolean hasStoredRules : List.of(false, true)) {
-        cluster.queryShards(
-            """
-            UPDATE kiloshard.catalog
-               SET version = version + 1,
-                   document = replace(document, '"write_rules"', '"unknown_field"')::jsonb
-                              || jsonb_build_object('version', version + 1, 'schema_version', version + 1, 'history', NULL)
-            RETURNING version
-            """);
-        cluster.killNode("agent-0");
-        cluster.waitUntilReady();
-        if (hasStoredRules) {
-          cluster.queryShards(
-              """
-              UPDATE kiloshard.catalog SET document = replace(document, '"unknown_field"', '"write_rules"')
-              RETURNING version
-              """);
-        }
-        queryLong(connection, "SELECT count(*) FROM members");
-
-        Polling.waitUntil(
-            "the upsert is accepted",
-            () ->
-                Sql.tryExecuteSql(
-                        connection,
-                        "INSERT INTO members (email) VALUES ('a') ON CONFLICT (email) DO NOTHING")
-                    .equals("success"));
-      }
+  @Order(1)
+  void addsTheForeignKeysToTheCatalog() throws SQLException {
+    try (Connection shard = cluster.openShardConnection("shard-0")) {
+      assertThat(ShardSchema.readCatalog(shard).tables())
+          .flatMap(Table::foreignKeys)
+          .extracting(ForeignKey::columns)
+          .contains(List.of("currency"));
     }
   }
 

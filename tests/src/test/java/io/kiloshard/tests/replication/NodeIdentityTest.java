@@ -16,11 +16,10 @@ import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.postgres.PostgresInstallation;
-import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.rpc.ControlMethods;
-import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
+import io.kiloshard.core.rpc.VersionRange;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.TestCluster;
@@ -35,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -336,59 +334,29 @@ class NodeIdentityTest {
     assertThat(readCounter()).isEqualTo(expected);
   }
 
-  /** The raised version makes this release's agents look like those of the previous one. */
   @Test
-  void refusesSwitchoverToAnAgentThatCannotOpenTheShard() throws Exception {
-    String selectVersion = "SELECT format_version FROM kiloshard.shard";
-    try (Connection primary = cluster.openShardConnection(FIRST);
-        Connection standby = cluster.openShardConnection(SECOND)) {
-      long version = queryLong(primary, selectVersion);
-      executeSql(primary, "UPDATE kiloshard.shard SET format_version = " + (version + 1));
-      try {
-        waitUntil("the standby has the version", () -> queryLong(standby, selectVersion) > version);
-
-        assertThat(cluster.tryCommand("shard", "switchover", FIRST).errorOutput())
-            .contains("the agent of " + SECOND + " cannot open the migrated shard");
-        incrementCounter();
-      } finally {
-        executeSql(primary, "UPDATE kiloshard.shard SET format_version = " + version);
-      }
-      waitUntil("the standby has the version", () -> queryLong(standby, selectVersion) == version);
+  void restartStopsNoNodeIfTheControllersSpeakAnOlderRpcVersion() throws Exception {
+    List<NodeConfig> controllers = cluster.getConfig().getNodes(Role.CONTROLLER);
+    for (NodeConfig controller : controllers) {
+      cluster.crashNode(controller.name());
     }
-  }
-
-  @Test
-  void electsNoStandbyWhoseAgentCannotOpenTheShard() throws Exception {
-    long expected = incrementCounter();
-    NodeConfig agent = cluster.getConfig().getNode(cluster.getConfig().getNode(SECOND).agent());
-    cluster.crashNode(agent.name());
-    var pingCount = new AtomicInteger();
-    // An agent of commit 593509b0 answers a ping without a format version.
-    ControlMethods.Handler<Empty> pingHandler =
-        _ -> {
-          pingCount.incrementAndGet();
-          return new Empty();
-        };
-    EventLoopGroup group = Transport.createEventLoopGroup("old-agent", 1);
+    String metadataName = cluster.getConfig().getNodes(Role.METADATA).getFirst().name();
+    long expectedPid = cluster.getPid(metadataName);
+    var security =
+        new RpcSecurity(cluster.getConfig().secret(), null, null, new VersionRange(3, 3));
+    EventLoopGroup group = Transport.createEventLoopGroup("old-controller", 1);
     try (var _ =
         RpcServer.start(
-            group,
-            agent.getRpcAddress(),
-            RpcSecurity.from(cluster.getConfig()),
-            new ControlMethods()
-                .registerMethod(Replication.PING_METHOD, Empty.class, pingHandler))) {
-      waitUntil("the controller has answers", () -> pingCount.get() > 4);
-      cluster.crashNode(FIRST);
-      // A failover takes under 2 s.
-      Thread.sleep(4000);
-      cluster.startNode(FIRST);
-
-      assertThat(isInRecovery(SECOND)).isTrue();
-      assertThat(readCounter()).isEqualTo(expected);
-      assertThat(getPrimary()).isEqualTo(FIRST);
+            group, controllers.getFirst().getRpcAddress(), security, new ControlMethods())) {
+      assertThat(cluster.tryCommand("restart").errorOutput())
+          .contains("the peer speaks RPC versions 3 to 3", "stop every node with 'kiloshard down'")
+          .doesNotContain("no controller is available");
+      assertThat(cluster.getPid(metadataName)).isEqualTo(expectedPid);
     } finally {
       Transport.stopEventLoopGroup(group);
-      cluster.startNode(agent.name());
+      for (NodeConfig controller : controllers) {
+        cluster.startNode(controller.name());
+      }
       cluster.waitUntilReady();
     }
   }

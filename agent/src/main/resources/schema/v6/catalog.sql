@@ -1,0 +1,1 @@
+-- No table changes. The functions of this version include kiloshard.upgrade_catalog.
