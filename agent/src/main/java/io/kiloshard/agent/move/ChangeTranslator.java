@@ -91,14 +91,12 @@ final class ChangeTranslator {
   }
 
   private static List<String> listActionKeys(Catalog catalog, Table target) {
-    return catalog.tables().stream().anyMatch(table -> table.foreignKeys() == null)
-        ? target.columns().stream().map(Column::name).toList()
-        : catalog.tables().stream()
-            .flatMap(table -> Objects.requireNonNull(table.foreignKeys()).stream())
-            .filter(key -> key.target().equals(target.name()))
-            .filter(key -> key.cascadesUpdates() || key.assignsColumns())
-            .flatMap(key -> key.targetColumns().stream())
-            .toList();
+    return catalog.tables().stream()
+        .flatMap(table -> table.foreignKeys().stream())
+        .filter(key -> key.target().equals(target.name()))
+        .filter(key -> key.cascadesUpdates() || key.assignsColumns())
+        .flatMap(key -> key.targetColumns().stream())
+        .toList();
   }
 
   /**
@@ -246,8 +244,7 @@ final class ChangeTranslator {
    */
   private static boolean mayChangeActions(MovingTable moving, RowChange update) {
     List<ForeignKey> keys = moving.table().foreignKeys();
-    return keys == null
-        || moving.hasKeyTrigger()
+    return moving.hasKeyTrigger()
         || mayChangeAny(
             update,
             keys.stream()
