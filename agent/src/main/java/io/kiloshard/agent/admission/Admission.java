@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.BucketSet;
@@ -36,7 +37,7 @@ public record Admission(
       statement.runAfter(
           shard.advisoryLockGrace(),
           () -> {
-            statement.waitStartNanos = System.nanoTime();
+            statement.waitStartNanos = Environment.getNanos();
             admitStatement(inCatalogChange);
           });
     } else if (inCatalogChange || access.changesCatalog()) {
@@ -76,7 +77,7 @@ public record Admission(
   public long getHoldBudgetMillis() {
     return statement.request.holdBudgetMillis()
         - TimeUnit.NANOSECONDS.toMillis(
-            System.nanoTime() - statement.receivedNanos - statement.rowWaitNanos);
+            Environment.getNanos() - statement.receivedNanos - statement.rowWaitNanos);
   }
 
   @Override

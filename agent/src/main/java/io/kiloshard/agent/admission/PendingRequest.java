@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.pacing.ReportQueue;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -14,7 +15,7 @@ public sealed class PendingRequest permits PendingStatement {
   public final Object origin;
 
   public final long queryId;
-  public final long receivedNanos = System.nanoTime();
+  public final long receivedNanos = Environment.getNanos();
   int registryIndex = -1;
 
   /** The size of the SQL, parameters and COPY data. */

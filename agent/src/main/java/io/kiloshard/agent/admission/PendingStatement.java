@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -230,13 +231,13 @@ public final class PendingStatement extends PendingRequest {
     if (cut == null) {
       long quietNanos = isolation.measureQuietNanos(getFootprint(), scope);
       long ageNanos = isolation.measureCommitAgeNanos(getFootprint());
-      long nowNanos = System.nanoTime();
+      long nowNanos = Environment.getNanos();
       lastCommitNanos = nowNanos - quietNanos;
       commitStartNanos = nowNanos - ageNanos;
     } else {
       hasCutSnapshot = cut.isHolding();
       if (isolation.hasCommitAfterCut(cut, getFootprint())) {
-        commitStartNanos = System.nanoTime();
+        commitStartNanos = Environment.getNanos();
       }
       if (scope.isLastStep()) {
         cut.endHold();
@@ -267,14 +268,14 @@ public final class PendingStatement extends PendingRequest {
       return ShardReply.NO_COMMIT;
     }
     return commitStartNanos != null
-        ? System.nanoTime() - commitStartNanos
+        ? Environment.getNanos() - commitStartNanos
         : isolation.measureCommitAgeNanos(getFootprint());
   }
 
   private long measureQuietNanos(ReadScope scope) {
     if (cut == null) {
       return lastCommitNanos != null
-          ? System.nanoTime() - lastCommitNanos
+          ? Environment.getNanos() - lastCommitNanos
           : isolation.measureQuietNanos(getFootprint(), scope);
     }
     if (cut.getSnapshotName() != null) {
@@ -371,7 +372,7 @@ public final class PendingStatement extends PendingRequest {
   void releaseResources() {
     if (!describeOnly) {
       profile.reportClassifier.recordRun();
-      if (isScatter && System.nanoTime() - receivedNanos >= reportCpuNanos) {
+      if (isScatter && Environment.getNanos() - receivedNanos >= reportCpuNanos) {
         profile.reportClassifier.recordSlowScatter(receivedNanos);
       }
     }

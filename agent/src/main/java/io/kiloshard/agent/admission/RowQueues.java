@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.ReadScope;
@@ -135,7 +136,7 @@ public final class RowQueues {
 
   private void startProbes() {
     while (probeCount < MAX_PROBE_COUNT) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = Environment.getNanos();
       Optional<RowQueue> stalled =
           queues.values().stream()
               .filter(queue -> !queue.unprobedWaiters.isEmpty() && queue.isStalled(nowNanos))
@@ -166,7 +167,7 @@ public final class RowQueues {
     private final Consumer<Turn> listener;
     private final boolean canJoinBatch;
     private final Purpose purpose;
-    private final long arrivalNanos = System.nanoTime();
+    private final long arrivalNanos = Environment.getNanos();
     private final long earlierHoldNanos;
     private @Nullable CompletableFuture<Void> probe;
     private @Nullable Future<?> lockTimer;
@@ -206,7 +207,7 @@ public final class RowQueues {
     /** Called when the bucket gate admits the statement. */
     void recordAdmission() {
       if (isHead()) {
-        queue.holdNanos += System.nanoTime() - queue.turnStartNanos;
+        queue.holdNanos += Environment.getNanos() - queue.turnStartNanos;
       }
     }
 
@@ -241,7 +242,7 @@ public final class RowQueues {
       if (lockTimer != null) {
         lockTimer.cancel(false);
       }
-      long nowNanos = System.nanoTime();
+      long nowNanos = Environment.getNanos();
       statement.waitStartNanos = nowNanos;
       statement.rowWaitNanos += nowNanos - arrivalNanos - (queue.holdNanos - earlierHoldNanos);
       statement.rowWaiter = hasTurn() ? this : null;
@@ -339,7 +340,7 @@ public final class RowQueues {
       isStarting = true;
       while (head == null && !waiters.isEmpty()) {
         head = waiters.getFirst();
-        turnStartNanos = System.nanoTime();
+        turnStartNanos = Environment.getNanos();
         head.endWait(Turn.RUN);
       }
       for (Waiter next = findOvertaker(); next != null; next = findOvertaker()) {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Effects;
@@ -55,7 +56,7 @@ public final class StatementProfile {
   /** Rises with each constraint violation, and falls by one with each success. */
   private int violationScore;
 
-  public final ReportClassifier reportClassifier = new ReportClassifier(System.nanoTime());
+  public final ReportClassifier reportClassifier = new ReportClassifier(Environment.getNanos());
 
   public StatementProfile(ShardStatement statement) {
     this.statement = statement;

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
@@ -120,7 +121,7 @@ public final class BackendPool {
 
     final int ownLimit;
     int ownCount;
-    long lastEndNanos = System.nanoTime();
+    long lastEndNanos = Environment.getNanos();
 
     Quota(int limit, AtomicInteger sharedCount) {
       this(limit, sharedCount, limit);
@@ -157,8 +158,8 @@ public final class BackendPool {
 
   private RoutineTypes routineTypes = RoutineTypes.NONE;
   private int connectingCount;
-  private long nextGrowthNanos = System.nanoTime();
-  private long lastTransactionEndNanos = System.nanoTime() - TURNOVER_NANOS;
+  private long nextGrowthNanos = Environment.getNanos();
+  private long lastTransactionEndNanos = Environment.getNanos() - TURNOVER_NANOS;
   private boolean closed;
 
   /** Creates an empty pool. {@code connector} logs in as the given user. */
@@ -256,7 +257,7 @@ public final class BackendPool {
       Purpose purpose, SessionSettings settings, long sessionId, boolean needsUnused) {
     var lease = new CompletableFuture<Backend>();
     quotas[purpose.ordinal()].waiters.add(
-        new Waiter(settings, sessionId, needsUnused, lease, System.nanoTime()));
+        new Waiter(settings, sessionId, needsUnused, lease, Environment.getNanos()));
     serveWaiters();
     return lease;
   }
@@ -394,10 +395,10 @@ public final class BackendPool {
   private void endLease(Quota quota, Backend backend) {
     quota.addLeases(-1);
     if (servesTransactions(quota)) {
-      lastTransactionEndNanos = System.nanoTime();
+      lastTransactionEndNanos = Environment.getNanos();
       quota.lastEndNanos = lastTransactionEndNanos;
     }
-    quota.overloadDetector.recordCompletion(quota.waiters.size(), System.nanoTime());
+    quota.overloadDetector.recordCompletion(quota.waiters.size(), Environment.getNanos());
     backend.hasBeenLeased = true;
     addIdle(backend);
   }
@@ -406,7 +407,7 @@ public final class BackendPool {
     if (backend.isRetired()) {
       closeRetired(backend);
     } else {
-      backend.idleSinceNanos = System.nanoTime();
+      backend.idleSinceNanos = Environment.getNanos();
       idleBackends.add(backend);
     }
     serveWaiters();
@@ -458,7 +459,7 @@ public final class BackendPool {
    * backends that are being released. See journal/hot-rows.md.
    */
   private boolean defersGrowth(Quota quota) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     return servesTransactions(quota)
         && isHostBusy.getAsBoolean()
         && nowNanos - lastTransactionEndNanos < TURNOVER_NANOS
@@ -547,7 +548,7 @@ public final class BackendPool {
         && idleBackends.isEmpty()
         && connectingCount == 0
         && backend.hasBeenLeased
-        && System.nanoTime() - backend.idleSinceNanos < RECENT_USE_NANOS) {
+        && Environment.getNanos() - backend.idleSinceNanos < RECENT_USE_NANOS) {
       openBackend(waiter.settings().getUser());
     }
     backend
@@ -574,7 +575,7 @@ public final class BackendPool {
       closeIdle(0);
     }
     connectingCount++;
-    nextGrowthNanos = System.nanoTime() + BUSY_GROWTH_INTERVAL_NANOS;
+    nextGrowthNanos = Environment.getNanos() + BUSY_GROWTH_INTERVAL_NANOS;
     connector
         .apply(user)
         .whenComplete(

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.cpu.ProcessScheduling;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
@@ -24,7 +25,7 @@ public final class BackendProcess {
 
   /** Returns a clock that advances while the backend computes, or always if it is remote. */
   public long readCpuNanos() {
-    return findServerPid().isPresent() ? ProcessScheduling.readCpuNanos(pid) : System.nanoTime();
+    return findServerPid().isPresent() ? ProcessScheduling.readCpuNanos(pid) : Environment.getNanos();
   }
 
   /** A later call repeats what Linux has refused. */

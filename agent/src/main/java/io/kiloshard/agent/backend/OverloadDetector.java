@@ -1,5 +1,6 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.cpu.CompilerActivity;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -38,7 +39,7 @@ public final class OverloadDetector {
 
   /** Creates a detector whose grace period begins once this JVM has compiled the request path. */
   public static OverloadDetector createForProcess() {
-    return new OverloadDetector(System.nanoTime(), new CompilerActivity()::isBusy);
+    return new OverloadDetector(Environment.getNanos(), new CompilerActivity()::isBusy);
   }
 
   public void recordCompletion(int queueLength, long nowNanos) {

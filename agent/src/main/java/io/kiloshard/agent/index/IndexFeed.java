@@ -1,5 +1,6 @@
 package io.kiloshard.agent.index;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.cache.IndexBacklog;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -151,7 +152,7 @@ public final class IndexFeed {
   /** All shards start within one cycle of slots, so that their entries share statements. */
   private CompletableFuture<Boolean> awaitRoundStart() {
     long nowMillis =
-        System.currentTimeMillis()
+        Environment.getEpochMillis()
             - FeedSlots.computeOffsetMillis(runtime.getShardId(), runtime.getAgent().countShards());
     long intervalNumber = nowMillis / ROUND_INTERVAL_MILLIS + 1;
     var start = new CompletableFuture<Boolean>();
@@ -241,7 +242,7 @@ public final class IndexFeed {
 
   /** Returns false if records remain after {@code timeoutNanos}. */
   private boolean drainOutbox(Outbox outbox, long timeoutNanos) {
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     while (!ownedBuckets.isEmpty()) {
       Map<Integer, Long> generations = sender.getGenerations();
       ShardReply reply = executeLocally(outbox.createReadCall(ownedBuckets), ownedBuckets);
@@ -265,7 +266,7 @@ public final class IndexFeed {
       if (outbox.advancePosition(changes)) {
         break;
       }
-      if (System.nanoTime() - startNanos > timeoutNanos) {
+      if (Environment.getNanos() - startNanos > timeoutNanos) {
         return false;
       }
     }

@@ -2,6 +2,7 @@ package io.kiloshard.agent.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
@@ -43,7 +44,7 @@ record TombstoneSweeper(ShardRuntime runtime, LocalSession session) {
               // round.
               Thread.sleep(
                   intervalMillis
-                      - System.currentTimeMillis() % intervalMillis
+                      - Environment.getEpochMillis() % intervalMillis
                       + FeedSlots.computeOffsetMillis(
                           runtime.getShardId(), runtime.getAgent().countShards()));
               sweeper.sweepIndexes();
@@ -81,7 +82,7 @@ record TombstoneSweeper(ShardRuntime runtime, LocalSession session) {
     String deleteSql = sql.formatDeleteTombstones(catalog, BATCH_SIZE);
     long minVersion = 0;
     while (true) {
-      long startNanos = System.nanoTime();
+      long startNanos = Environment.getNanos();
       List<String> versions =
           executeSql(
               catalog,
@@ -94,7 +95,7 @@ record TombstoneSweeper(ShardRuntime runtime, LocalSession session) {
         return;
       }
       minVersion = versions.stream().mapToLong(Long::parseLong).max().orElseThrow();
-      Thread.sleep(Duration.ofNanos(SLEEP_FACTOR * (System.nanoTime() - startNanos)));
+      Thread.sleep(Duration.ofNanos(SLEEP_FACTOR * (Environment.getNanos() - startNanos)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.pacing.CpuSampler;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -34,7 +35,7 @@ final class CopyScheduler {
             agent.getConfig().getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0,
             CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0,
             new LatencyLimit(() -> AgentLoad.countStatements(agent)),
-            System::nanoTime);
+            Environment::getNanos);
   }
 
   void waitForAdmission(ShardRuntime source) throws InterruptedException {

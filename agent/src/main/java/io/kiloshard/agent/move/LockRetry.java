@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -24,14 +25,14 @@ final class LockRetry {
   private LockRetry() {}
 
   static void runTransaction(Duration timeout, Transaction transaction) throws SQLException {
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     while (true) {
       try {
         transaction.run();
         return;
       } catch (SQLException e) {
         if (!SqlState.LOCK_NOT_AVAILABLE.equals(e.getSQLState())
-            || System.nanoTime() - startNanos > timeout.toNanos()) {
+            || Environment.getNanos() - startNanos > timeout.toNanos()) {
           throw e;
         }
       }

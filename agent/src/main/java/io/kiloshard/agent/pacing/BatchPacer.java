@@ -1,5 +1,6 @@
 package io.kiloshard.agent.pacing;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
@@ -146,7 +147,7 @@ public final class BatchPacer {
       var sampler = new CpuSampler();
       loop.scheduleWithFixedDelay(
           () ->
-              pacer.recordSample(sampler.sampleHostUtilization(), demand.get(), System.nanoTime()),
+              pacer.recordSample(sampler.sampleHostUtilization(), demand.get(), Environment.getNanos()),
           0,
           SAMPLE_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.pacing;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
@@ -70,7 +71,7 @@ public final class CapacityProbe {
   }
 
   private void startProbe() {
-    lastProbeNanos = System.nanoTime();
+    lastProbeNanos = Environment.getNanos();
     isRunning = true;
     runtime.startThread(
         "capacity-probe",

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.replication;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -111,7 +112,7 @@ public final class ReplicatedPrimary {
   }
 
   private static void startHeartbeats(ShardRuntime shard) {
-    shard.getLease().setExpiry(System.nanoTime());
+    shard.getLease().setExpiry(Environment.getNanos());
     shard.startThread("lease", () -> sendHeartbeats(shard));
     // The controller releases a lost standby within this time, and the lease then resumes.
     long maxExpiredNanos =
@@ -136,7 +137,7 @@ public final class ReplicatedPrimary {
   private static void sendHeartbeats(ShardRuntime shard) {
     try (Connection connection = shard.openConnection()) {
       while (shard.isOpen()) {
-        long expiryNanos = System.nanoTime() + Replication.READ_LEASE.toNanos();
+        long expiryNanos = Environment.getNanos() + Replication.READ_LEASE.toNanos();
         Queries.execute(connection, HEARTBEAT);
         shard.getEventLoop().execute(() -> shard.getLease().setExpiry(expiryNanos));
         Thread.sleep(HEARTBEAT_INTERVAL);

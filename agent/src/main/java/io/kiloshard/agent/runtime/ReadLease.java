@@ -1,5 +1,6 @@
 package io.kiloshard.agent.runtime;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,7 +15,7 @@ public final class ReadLease {
   private long expiryNanos;
 
   public boolean isValid() {
-    return !limited || System.nanoTime() - expiryNanos < 0;
+    return !limited || Environment.getNanos() - expiryNanos < 0;
   }
 
   /** Completes once the lease is valid, and fails if the runtime closes first. */
@@ -28,7 +29,7 @@ public final class ReadLease {
 
   /** Returns how long ago the lease expired, or a value of at most 0 if it is valid. */
   public long getExpiredNanos() {
-    return limited ? System.nanoTime() - expiryNanos : 0;
+    return limited ? Environment.getNanos() - expiryNanos : 0;
   }
 
   public void setExpiry(long nanos) {

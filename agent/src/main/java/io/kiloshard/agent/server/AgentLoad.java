@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendPool;
@@ -42,7 +43,7 @@ public final class AgentLoad {
    */
   public static BatchPacer.Demand measureDemand(AgentContext agent, EventLoop loop) {
     long cutoffNanos =
-        System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(StatementProfile.BATCH_TIMEOUT_MILLIS);
+        Environment.getNanos() - TimeUnit.MILLISECONDS.toNanos(StatementProfile.BATCH_TIMEOUT_MILLIS);
     List<ShardResources> shards =
         listResources(agent).stream()
             .filter(shard -> shard.runtime().getEventLoop().equals(loop))

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -56,16 +57,16 @@ public final class Drain {
 
   private boolean waitUntilIdle(Duration timeout, boolean ignoresSessionLocks)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = Environment.getNanos() + timeout.toNanos();
     updateAll(executor -> executor.getResources().isolation().setRefusesTransactionCuts(true));
     // An open transaction may still need any of the shards, so only later ones are refused.
-    long nextLimitNanos = System.nanoTime();
+    long nextLimitNanos = Environment.getNanos();
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
     while (!tryStartDraining(ignoresSessionLocks)) {
-      if (System.nanoTime() - nextLimitNanos >= 0) {
+      if (Environment.getNanos() - nextLimitNanos >= 0) {
         nextLimitNanos += intervalNanos;
         intervalNanos *= 2;
-        long nowMillis = System.currentTimeMillis();
+        long nowMillis = Environment.getEpochMillis();
         updateAll(executor -> executor.setMaxStartMillis(nowMillis));
       }
       if (!sleepUnlessExpired(deadlineNanos)) {
@@ -139,6 +140,6 @@ public final class Drain {
 
   private static boolean sleepUnlessExpired(long deadlineNanos) throws InterruptedException {
     Thread.sleep(POLL_INTERVAL_MILLIS);
-    return System.nanoTime() - deadlineNanos < 0;
+    return Environment.getNanos() - deadlineNanos < 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.RequestRegistry;
@@ -74,7 +75,7 @@ final class StallDetector {
   /** Returns the reply that replaces the execution of {@code request}, or null to execute it. */
   @Nullable ShardReply findRefusal(ShardRequest request) {
     Probe current = probe;
-    if (current == null || System.nanoTime() - current.deadlineNanos() < 0 || !isNewWork(request)) {
+    if (current == null || Environment.getNanos() - current.deadlineNanos() < 0 || !isNewWork(request)) {
       return null;
     }
     if (!current.commits()) {
@@ -104,7 +105,7 @@ final class StallDetector {
   }
 
   private void checkProgress() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     Probe current = probe;
     if (current != null) {
       // On a saturated host the probe can starve while other backends answer.
@@ -164,7 +165,7 @@ final class StallDetector {
     try {
       runtime.withConnection(
           connection -> Queries.queryValue(connection, Integer.class, "SELECT 1"));
-      probe = new Probe(true, System.nanoTime() + COMMIT_TIMEOUT_NANOS);
+      probe = new Probe(true, Environment.getNanos() + COMMIT_TIMEOUT_NANOS);
       CommitMarker.commitMark(runtime);
     } catch (SQLException | SqlException e) {
       LOG.debug("The probe of {} failed: {}", runtime.getInfo().name(), e.getMessage());

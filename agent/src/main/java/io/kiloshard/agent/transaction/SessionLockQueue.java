@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.LockProbe;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
@@ -134,7 +135,7 @@ final class SessionLockQueue {
     CompletableFuture<?> polls = CompletableFuture.allOf();
     for (Request request : List.copyOf(requests)) {
       // A wait for a lock has no queue timeout.
-      request.statement().waitStartNanos = System.nanoTime();
+      request.statement().waitStartNanos = Environment.getNanos();
       if (keys.add(request.lock().key())) {
         // One at a time, so that the checks of the holders wait for at most one of them.
         polls = polls.thenCompose(_ -> acquirer.apply(request));

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
@@ -43,7 +44,7 @@ final class SnapshotExporter {
   CompletableFuture<SnapshotLease> leaseSnapshot() {
     if (generations.isEmpty()
         || generations.size() < MAX_GENERATION_COUNT
-            && System.nanoTime() - generations.getLast().startNanos > GENERATION_NANOS) {
+            && Environment.getNanos() - generations.getLast().startNanos > GENERATION_NANOS) {
       generations.add(new Generation());
     }
     var lease = new Lease(generations.getLast(), gate.openTransaction(true, BucketSet.EMPTY));
@@ -86,7 +87,7 @@ final class SnapshotExporter {
 
   /** One exporting transaction. */
   private final class Generation {
-    final long startNanos = System.nanoTime();
+    final long startNanos = Environment.getNanos();
     final CompletableFuture<Backend> backend =
         pool.acquireBackend(BackendPool.Purpose.SHARED, BackendPool.SUPERUSER_SETTINGS);
     int leaseCount;

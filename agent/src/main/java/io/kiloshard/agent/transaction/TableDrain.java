@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.TableDrainStep;
 import io.kiloshard.core.shard.TableSet;
@@ -58,7 +59,7 @@ final class TableDrain {
     }
     admitTransactions(millis);
     var drained = new CompletableFuture<Void>();
-    pollTransactions(drained, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+    pollTransactions(drained, Environment.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
     return drained;
   }
 
@@ -68,7 +69,7 @@ final class TableDrain {
   }
 
   private void pollTransactions(CompletableFuture<Void> drained, long deadlineNanos) {
-    if (isTableUsed.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+    if (isTableUsed.getAsBoolean() && Environment.getNanos() - deadlineNanos < 0) {
       loop.schedule(
           () -> pollTransactions(drained, deadlineNanos),
           POLL_INTERVAL_MILLIS,

@@ -1,5 +1,6 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.concurrent.Environment;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -14,7 +15,7 @@ public final class QueryIds {
 
   /** The result is also the query ID of the session's requests that cannot be cancelled. */
   public static long createSessionId() {
-    return ThreadLocalRandom.current().nextLong() << STATEMENT_BITS;
+    return Environment.getRandom().nextLong() << STATEMENT_BITS;
   }
 
   public static long createQueryId(long sessionId, long statementNumber) {

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -157,7 +158,7 @@ record CatalogAccess(ShardGateway gateway) {
                 gateway.executeOnShards(
                     shardIds,
                     new TableDrainStep(
-                            tables, System.currentTimeMillis(), gateway.getDeadlockCount())
+                            tables, Environment.getEpochMillis(), gateway.getDeadlockCount())
                         .createCall()));
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.engine.QueryContext;
@@ -22,7 +23,7 @@ public final class CatalogReloader {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final DdlEngine engine;
-  private final AtomicLong nextReloadNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong nextReloadNanos = new AtomicLong(Environment.getNanos());
 
   CatalogReloader(DdlEngine engine) {
     this.engine = engine;
@@ -54,7 +55,7 @@ public final class CatalogReloader {
   }
 
   private boolean acquirePermit() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     long allowedNanos = nextReloadNanos.get();
     return nowNanos - allowedNanos >= 0
         && nextReloadNanos.compareAndSet(allowedNanos, nowNanos + MIN_INTERVAL_NANOS);

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.DurationSyntax;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -42,7 +43,7 @@ final class MoveWait {
 
   private final ShardGateway gateway;
   private final long timeoutMillis;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = Environment.getNanos();
   private final CompletableFuture<Void> end = new CompletableFuture<>();
 
   private MoveWait(QueryContext context) {
@@ -97,7 +98,7 @@ final class MoveWait {
                 end.completeExceptionally(failure);
               } else if (results.stream().allMatch(result -> result.rows().rowCount() == 0)) {
                 end.complete(null);
-              } else if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+              } else if (TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - startNanos)
                   >= timeoutMillis) {
                 end.completeExceptionally(createTimeoutError());
               } else {

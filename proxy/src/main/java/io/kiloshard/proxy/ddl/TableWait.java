@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardCall;
@@ -46,7 +47,7 @@ final class TableWait {
   private final ShardGateway gateway;
   private final ShardCall listHolders;
   private final long timeoutMillis;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = Environment.getNanos();
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private int roundCount;
 
@@ -92,7 +93,7 @@ final class TableWait {
       }
     }
     if (!remaining.isEmpty()
-        && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= timeoutMillis) {
+        && TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - startNanos) >= timeoutMillis) {
       end.complete(false);
       return;
     }

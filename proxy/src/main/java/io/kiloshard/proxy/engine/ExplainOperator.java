@@ -3,6 +3,7 @@ package io.kiloshard.proxy.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
@@ -40,7 +41,7 @@ record ExplainOperator(QueryEngine engine, Operator input, boolean analyzes) imp
       QueryContext context, Parameters parameters, List<String> plan) {
     StatementStatistics statistics = context.getGateway().getStatistics();
     statistics.resetCounters();
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     return input
         .execute(context, parameters)
         .thenCompose(result -> Results.consumeBatches(result, _ -> CompletableFuture.allOf()))
@@ -54,7 +55,7 @@ record ExplainOperator(QueryEngine engine, Operator input, boolean analyzes) imp
                   String.format(
                       Locale.ROOT,
                       "Execution Time: %.3f ms",
-                      (System.nanoTime() - startNanos) / 1e6));
+                      (Environment.getNanos() - startNanos) / 1e6));
               return lines;
             });
   }

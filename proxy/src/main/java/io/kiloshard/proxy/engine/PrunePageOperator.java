@@ -2,6 +2,7 @@ package io.kiloshard.proxy.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Parameters;
@@ -154,7 +155,7 @@ final class PrunePageOperator implements Operator {
     }
     BucketSet needed =
         rows.isEmpty()
-            ? BucketSet.of(ThreadLocalRandom.current().nextInt(Buckets.COUNT))
+            ? BucketSet.of(Environment.getRandom().nextInt(Buckets.COUNT))
             : BucketSet.of(buckets);
     return gateway.splitByShard(BucketSet.ALL).stream()
         .filter(needed::intersects)

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.session.Session;
@@ -19,7 +20,7 @@ final class ActivityTracker {
   private final StatementMetrics metrics;
   private String sql = "";
   private boolean isActive;
-  private long stateStartNanos = System.nanoTime();
+  private long stateStartNanos = Environment.getNanos();
   private @Nullable Future<?> timeout;
 
   ActivityTracker(ClientConnection connection, Session session, StatementMetrics metrics) {
@@ -35,7 +36,7 @@ final class ActivityTracker {
       return;
     }
     isActive = true;
-    stateStartNanos = System.nanoTime();
+    stateStartNanos = Environment.getNanos();
     restartStatementTimeout();
   }
 
@@ -52,7 +53,7 @@ final class ActivityTracker {
       isActive = false;
       cancelTimeout();
       long startNanos = stateStartNanos;
-      stateStartNanos = System.nanoTime();
+      stateStartNanos = Environment.getNanos();
       metrics.recordStatement(session, sql, startNanos, stateStartNanos);
       sql = truncateSql();
     }
@@ -103,7 +104,7 @@ final class ActivityTracker {
         session.getSettingValues().getValue("application_name"),
         clientAddress,
         isActive ? "active" : idleState,
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stateStartNanos),
+        TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - stateStartNanos),
         truncateSql());
   }
 

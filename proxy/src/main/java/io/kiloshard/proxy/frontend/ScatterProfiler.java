@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
+import io.kiloshard.core.concurrent.Environment;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.error.SqlException;
@@ -40,7 +41,7 @@ final class ScatterProfiler {
     // A cached page covers every shard with one request.
     double shardSeconds =
         durationNanos / 1e9 * Math.min(statistics.getShardCount(), statistics.getRequestCount());
-    if (ThreadLocalRandom.current().nextDouble(SAMPLE_SHARD_SECONDS) < shardSeconds) {
+    if (Environment.getRandom().nextDouble(SAMPLE_SHARD_SECONDS) < shardSeconds) {
       var sample =
           new ScatteredStatement(
               LiteralMask.maskLiterals(sql),

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -84,9 +85,9 @@ public final class SqlListener {
   public void drainConnections(Duration timeout) throws InterruptedException {
     serverChannel.close().awaitUninterruptibly();
     context.connections().startDraining();
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = Environment.getNanos() + timeout.toNanos();
     while (context.connections().getConnectionCount() > 0
-        && System.nanoTime() - deadlineNanos < 0) {
+        && Environment.getNanos() - deadlineNanos < 0) {
       Thread.sleep(DRAIN_POLL_INTERVAL);
     }
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.proxy.routing.StatementStatistics;
 import io.kiloshard.proxy.session.Session;
@@ -21,7 +22,7 @@ final class StatementMetrics {
   private final MeterRegistry registry;
   private final Timer latency;
   private final long slowThresholdNanos;
-  private volatile long nextLogNanos = System.nanoTime();
+  private volatile long nextLogNanos = Environment.getNanos();
 
   StatementMetrics(MeterRegistry registry, long slowThresholdMillis) {
     this.registry = registry;

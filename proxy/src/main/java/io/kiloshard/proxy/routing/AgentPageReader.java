@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -91,7 +92,7 @@ public final class AgentPageReader {
     }
     Supplier<CompletableFuture<RowBatch>> read =
         () -> {
-          startNanos = System.nanoTime();
+          startNanos = Environment.getNanos();
           return merge.mergeRows(sourceCount, this::readRows);
         };
     return (isShared ? dispatcher.getClient().runSharedPage(findCachingBucket(), read) : read.get())
@@ -192,7 +193,7 @@ public final class AgentPageReader {
   private RowBatch acceptReply(ShardGroup group, ShardReply reply) {
     switch (reply) {
       case ShardReply.Page page -> {
-        if (page.crossShardAgeNanos() > CLOCK_RATE_MARGIN * (System.nanoTime() - startNanos)) {
+        if (page.crossShardAgeNanos() > CLOCK_RATE_MARGIN * (Environment.getNanos() - startNanos)) {
           if (hasOrderedCommits(page)) {
             return page.rows();
           }
@@ -225,7 +226,7 @@ public final class AgentPageReader {
         earlier != null
             ? earlier.precedesStart(page.commitAgeNanos())
             : !spansShards
-                || ReadScope.precedesStart(page.commitAgeNanos(), System.nanoTime() - startNanos);
+                || ReadScope.precedesStart(page.commitAgeNanos(), Environment.getNanos() - startNanos);
     return isOrdered || !validator.checksOrder || !validator.canRepeatAttempt();
   }
 }

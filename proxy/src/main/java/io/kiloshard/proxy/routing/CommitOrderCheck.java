@@ -2,6 +2,7 @@ package io.kiloshard.proxy.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -30,7 +31,7 @@ final class CommitOrderCheck {
   record Read(int shardId, BucketSet buckets, Effects effects) {}
 
   private final SessionGateway session;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = Environment.getNanos();
   private final List<Read> reads = new ArrayList<>();
   private boolean canProbe = true;
 
@@ -89,6 +90,6 @@ final class CommitOrderCheck {
   }
 
   boolean precedesStart(long ageNanos) {
-    return ReadScope.precedesStart(ageNanos, System.nanoTime() - startNanos);
+    return ReadScope.precedesStart(ageNanos, Environment.getNanos() - startNanos);
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.RepeatedCalls;
@@ -88,7 +89,7 @@ final class GroupAttempt {
 
   /** Completes when no call is in progress. The future never fails. */
   CompletableFuture<?> sendCalls(SessionSettings settings) {
-    startNanos = System.nanoTime();
+    startNanos = Environment.getNanos();
     var dispatcher = new Dispatcher(session, session.getTransaction(), settings, null);
     var replies = new ArrayList<CompletableFuture<Void>>();
     slotsByShard.forEach(
@@ -200,7 +201,7 @@ final class GroupAttempt {
     resultBytes += completed.rows().length();
     session.getStatistics().recordReply(shardId, completed.rows().rowCount());
     boolean isQuiet =
-        ReadScope.precedesStart(completed.quietNanos(), System.nanoTime() - startNanos);
+        ReadScope.precedesStart(completed.quietNanos(), Environment.getNanos() - startNanos);
     List<Result> results =
         RepeatedCalls.splitResult(new Result(completed.rows(), completed.commandTag(), null));
     for (int index = 0; index < slots.size(); index++) {

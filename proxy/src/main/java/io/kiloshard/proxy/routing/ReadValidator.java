@@ -3,6 +3,7 @@ package io.kiloshard.proxy.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
@@ -112,7 +113,7 @@ final class ReadValidator {
 
   private final SessionGateway session;
   private final ShardClient client;
-  private long startNanos = System.nanoTime();
+  private long startNanos = Environment.getNanos();
   private final List<CompletableFuture<Void>> runningRounds = new ArrayList<>(1);
 
   /** Null while the attempt reads the current state. */
@@ -524,7 +525,7 @@ final class ReadValidator {
 
   private void restartValidation() {
     order = null;
-    startNanos = System.nanoTime();
+    startNanos = Environment.getNanos();
     if (anchoredReads != null) {
       anchoredReads = anchoredReads.createSuccessor();
     }
@@ -567,7 +568,7 @@ final class ReadValidator {
   }
 
   long getElapsedNanos() {
-    return System.nanoTime() - startNanos;
+    return Environment.getNanos() - startNanos;
   }
 
   /**

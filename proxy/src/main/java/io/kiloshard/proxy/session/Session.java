@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReplicaIdentityErrors;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -271,7 +272,7 @@ public final class Session implements QueryContext {
   public StartTimes getStartTimes() {
     long transactionMicros = transaction.getStartMicros();
     if (statementStartMicros == 0 && !isFirstMessageOfTransaction) {
-      statementStartMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+      statementStartMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Environment.getInstant());
     }
     return new StartTimes(transactionMicros, Math.max(transactionMicros, statementStartMicros));
   }
@@ -302,7 +303,7 @@ public final class Session implements QueryContext {
 
   @Override
   public CompletableFuture<long[]> allocateIds(int count, long previousId) {
-    return reserveIds(count, previousId, System.nanoTime());
+    return reserveIds(count, previousId, Environment.getNanos());
   }
 
   /** Prefetched ranges come from several ID servers, whose IDs have no common order. */
@@ -317,7 +318,7 @@ public final class Session implements QueryContext {
                 return CompletableFuture.completedFuture(ids);
               }
               checkNotCancelled();
-              if (System.nanoTime() - startNanos > ID_ORDER_TIMEOUT_NANOS) {
+              if (Environment.getNanos() - startNanos > ID_ORDER_TIMEOUT_NANOS) {
                 throw new SqlException(
                         SqlState.UNAVAILABLE,
                         "no ID server issues IDs above those of the statement's earlier rows")

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Isolation;
@@ -222,7 +223,7 @@ public final class TransactionBlock {
 
   long getStartMicros() {
     if (startMicros == 0) {
-      startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+      startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Environment.getInstant());
     }
     return startMicros;
   }

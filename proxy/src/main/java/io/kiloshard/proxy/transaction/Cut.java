@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
 import io.kiloshard.proxy.transport.ShardTransport;
 import java.util.HashSet;
@@ -14,7 +15,7 @@ public final class Cut {
   /** Those of {@link #refusedShardIds} that are not being served, or whose connection was lost. */
   final Set<Integer> unavailableShardIds = new HashSet<>();
 
-  private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private final long id = Environment.getRandom().nextLong(1, Long.MAX_VALUE);
   private final ShardTransport transport;
   private List<Integer> shardIds;
   private int readerCount = 1;

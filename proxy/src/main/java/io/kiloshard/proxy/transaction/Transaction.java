@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.error.SqlException;
@@ -48,7 +49,7 @@ public final class Transaction {
   private final ShardClient client;
   private final long sessionId;
   private final TransactionId id =
-      new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
+      new TransactionId(Environment.getEpochMillis(), Environment.getRandom().nextLong());
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<InitialCall> initialCalls = new ArrayList<>(0);

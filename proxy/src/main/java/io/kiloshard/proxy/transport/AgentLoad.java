@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.concurrent.Environment;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -19,7 +20,7 @@ final class AgentLoad {
   private boolean sampling;
   private long sampleStartNanos;
   private boolean probing;
-  private long lastMeasurementNanos = System.nanoTime();
+  private long lastMeasurementNanos = Environment.getNanos();
 
   AgentLoad(Supplier<CompletableFuture<?>> probeSender, Runnable replyListener) {
     this.replyListener = replyListener;
@@ -40,7 +41,7 @@ final class AgentLoad {
     boolean isSample = !sampling;
     if (isSample) {
       sampling = true;
-      sampleStartNanos = System.nanoTime();
+      sampleStartNanos = Environment.getNanos();
     }
     return reply.whenComplete(
         (_, _) -> {
@@ -61,7 +62,7 @@ final class AgentLoad {
           .thenRun(
               () -> {
                 probing = false;
-                long replyNanos = System.nanoTime();
+                long replyNanos = Environment.getNanos();
                 limiter.recordDelay(replyNanos - nowNanos, replyNanos);
               });
     }
@@ -72,7 +73,7 @@ final class AgentLoad {
   }
 
   private void finishSample() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     sampling = false;
     if (nowNanos - sampleStartNanos <= PROBE_AFTER_NANOS && isMeasurementDue(nowNanos)) {
       lastMeasurementNanos = nowNanos;

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.netty.channel.EventLoop;
@@ -33,7 +34,7 @@ public final class LoadShedder {
   private int remainingTickCount;
   private int sessionCount;
   private int busySessionCount;
-  private long lastTickNanos = System.nanoTime();
+  private long lastTickNanos = Environment.getNanos();
   private long longWaitPeriodStartNanos = lastTickNanos - RetryState.TIMEOUT_NANOS;
   private int longWaitCount;
 
@@ -60,13 +61,13 @@ public final class LoadShedder {
   }
 
   private void scheduleTick() {
-    lastTickNanos = System.nanoTime();
+    lastTickNanos = Environment.getNanos();
     loop.schedule(this::measureDelays, TICK_NANOS, TimeUnit.NANOSECONDS);
   }
 
   /** The lateness of a periodic tick is the queueing delay of the event loop. */
   private void measureDelays() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     limiter.recordDelay(nowNanos - lastTickNanos - TICK_NANOS, nowNanos);
     agentProber.accept(nowNanos);
     if (--remainingTickCount > 0) {
@@ -123,7 +124,7 @@ public final class LoadShedder {
     if (outageNanos <= expectedNanos || permit.isGranted) {
       return true;
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     if (nowNanos - longWaitPeriodStartNanos >= RetryState.TIMEOUT_NANOS - expectedNanos) {
       longWaitPeriodStartNanos = nowNanos;
       longWaitCount = 0;

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.concurrent.Environment;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +19,7 @@ public final class RetryState {
 
   private static final long MAX_BACKOFF_MILLIS = 60;
 
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = Environment.getNanos();
   private long deadlineNanos = startNanos + TIMEOUT_NANOS;
   private long backoffMillis;
   private boolean retried;
@@ -26,13 +27,13 @@ public final class RetryState {
 
   public int getHoldBudgetMillis() {
     long elapsedMillis =
-        retried ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) : 0;
+        retried ? TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - startNanos) : 0;
     return (int) Math.max(0, HOLD_BUDGET_MILLIS - elapsedMillis);
   }
 
   /** Records a failed attempt, and returns whether another one is allowed. */
   public boolean allowRetry() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     if (!retried && deadlineNanos - nowNanos < MIN_RETRY_NANOS) {
       deadlineNanos = nowNanos + MIN_RETRY_NANOS;
     }
@@ -51,7 +52,7 @@ public final class RetryState {
   }
 
   public void resetTimeout() {
-    deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    deadlineNanos = Environment.getNanos() + TIMEOUT_NANOS;
   }
 
   public long increaseBackoffMillis() {

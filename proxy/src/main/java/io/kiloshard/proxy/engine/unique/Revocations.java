@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.Buckets;
@@ -64,8 +65,8 @@ public final class Revocations {
   private Revocations() {}
 
   static long createToken() {
-    return System.currentTimeMillis() << RANDOM_BIT_COUNT
-        | ThreadLocalRandom.current().nextInt(1 << RANDOM_BIT_COUNT);
+    return Environment.getEpochMillis() << RANDOM_BIT_COUNT
+        | Environment.getRandom().nextInt(1 << RANDOM_BIT_COUNT);
   }
 
   /**

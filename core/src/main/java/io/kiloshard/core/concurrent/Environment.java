@@ -1,0 +1,48 @@
+package io.kiloshard.core.concurrent;
+
+import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * The clocks and the randomness of the proxy and the agent. They are the system's, unless a
+ * simulation has bound its own to the calling thread. Secrets use {@code SecureRandom} instead.
+ */
+public final class Environment {
+  /** What a simulation supplies. */
+  public interface Source {
+    long getNanos();
+
+    Instant getInstant();
+
+    RandomGenerator getRandom();
+  }
+
+  private static final ScopedValue<Source> SOURCE = ScopedValue.newInstance();
+
+  private Environment() {}
+
+  /** Reads the monotonic clock, as {@link System#nanoTime} does. */
+  public static long getNanos() {
+    return SOURCE.isBound() ? SOURCE.get().getNanos() : System.nanoTime();
+  }
+
+  /** Reads the wall clock. */
+  public static Instant getInstant() {
+    return SOURCE.isBound() ? SOURCE.get().getInstant() : Instant.now();
+  }
+
+  public static long getEpochMillis() {
+    return SOURCE.isBound() ? getInstant().toEpochMilli() : System.currentTimeMillis();
+  }
+
+  /** Returns a generator that only the calling thread may use. */
+  public static RandomGenerator getRandom() {
+    return SOURCE.isBound() ? SOURCE.get().getRandom() : ThreadLocalRandom.current();
+  }
+
+  /** Runs {@code task} on the calling thread, with {@code source} instead of the system's. */
+  public static void runWith(Source source, Runnable task) {
+    ScopedValue.where(SOURCE, source).run(task);
+  }
+}
