@@ -1,8 +1,8 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;

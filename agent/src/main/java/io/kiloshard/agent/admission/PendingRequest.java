@@ -1,7 +1,7 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.pacing.ReportQueue;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -10,6 +9,7 @@ import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.CombinedReads;

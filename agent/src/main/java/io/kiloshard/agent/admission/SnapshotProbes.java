@@ -1,9 +1,9 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardStatement;
 import java.util.LinkedHashSet;
@@ -92,7 +92,8 @@ public final class SnapshotProbes {
         return;
       }
       // Without a cut no commit waits for the next query, so a long statement needs fewer.
-      long ageMillis = TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - statement.receivedNanos);
+      long ageMillis =
+          TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - statement.receivedNanos);
       long delayMillis =
           statement.readsCut()
               ? INTERVAL_MILLIS

@@ -25,7 +25,9 @@ public final class BackendProcess {
 
   /** Returns a clock that advances while the backend computes, or always if it is remote. */
   public long readCpuNanos() {
-    return findServerPid().isPresent() ? ProcessScheduling.readCpuNanos(pid) : Environment.getNanos();
+    return findServerPid().isPresent()
+        ? ProcessScheduling.readCpuNanos(pid)
+        : Environment.getNanos();
   }
 
   /** A later call repeats what Linux has refused. */

@@ -1,12 +1,12 @@
 package io.kiloshard.agent.index;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.cache.IndexBacklog;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;

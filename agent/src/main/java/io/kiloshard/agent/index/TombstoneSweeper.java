@@ -2,12 +2,12 @@ package io.kiloshard.agent.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketSet;

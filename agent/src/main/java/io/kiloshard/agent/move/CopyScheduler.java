@@ -1,11 +1,11 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.pacing.CpuSampler;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.ShardExecutor;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;

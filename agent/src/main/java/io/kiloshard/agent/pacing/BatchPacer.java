@@ -147,7 +147,8 @@ public final class BatchPacer {
       var sampler = new CpuSampler();
       loop.scheduleWithFixedDelay(
           () ->
-              pacer.recordSample(sampler.sampleHostUtilization(), demand.get(), Environment.getNanos()),
+              pacer.recordSample(
+                  sampler.sampleHostUtilization(), demand.get(), Environment.getNanos()),
           0,
           SAMPLE_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);

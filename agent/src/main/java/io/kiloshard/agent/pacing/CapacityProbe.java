@@ -1,8 +1,8 @@
 package io.kiloshard.agent.pacing;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.shard.ShardCapacity;

@@ -1,10 +1,10 @@
 package io.kiloshard.agent.replication;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.Drain;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;

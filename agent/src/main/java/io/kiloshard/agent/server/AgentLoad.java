@@ -1,12 +1,12 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.shard.LoadReport;
 import io.netty.channel.EventLoop;
@@ -43,7 +43,8 @@ public final class AgentLoad {
    */
   public static BatchPacer.Demand measureDemand(AgentContext agent, EventLoop loop) {
     long cutoffNanos =
-        Environment.getNanos() - TimeUnit.MILLISECONDS.toNanos(StatementProfile.BATCH_TIMEOUT_MILLIS);
+        Environment.getNanos()
+            - TimeUnit.MILLISECONDS.toNanos(StatementProfile.BATCH_TIMEOUT_MILLIS);
     List<ShardResources> shards =
         listResources(agent).stream()
             .filter(shard -> shard.runtime().getEventLoop().equals(loop))

@@ -1,7 +1,7 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.RequestRegistry;
@@ -8,6 +7,7 @@ import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
@@ -75,7 +75,9 @@ final class StallDetector {
   /** Returns the reply that replaces the execution of {@code request}, or null to execute it. */
   @Nullable ShardReply findRefusal(ShardRequest request) {
     Probe current = probe;
-    if (current == null || Environment.getNanos() - current.deadlineNanos() < 0 || !isNewWork(request)) {
+    if (current == null
+        || Environment.getNanos() - current.deadlineNanos() < 0
+        || !isNewWork(request)) {
       return null;
     }
     if (!current.commits()) {

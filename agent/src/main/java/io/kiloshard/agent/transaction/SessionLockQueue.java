@@ -1,11 +1,11 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.LockProbe;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.runtime.TransactionControl.AdvisoryWait;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.AdvisoryLockCalls.Lock;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.TransactionId;

@@ -1,11 +1,11 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
 import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardStatement;

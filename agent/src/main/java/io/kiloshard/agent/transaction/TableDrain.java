@@ -59,7 +59,8 @@ final class TableDrain {
     }
     admitTransactions(millis);
     var drained = new CompletableFuture<Void>();
-    pollTransactions(drained, Environment.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+    pollTransactions(
+        drained, Environment.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
     return drained;
   }
 

@@ -1,7 +1,6 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.concurrent.Environment;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The layout of a request's query ID. Its upper bits identify the client session in the whole

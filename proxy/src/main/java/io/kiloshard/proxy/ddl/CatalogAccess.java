@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;

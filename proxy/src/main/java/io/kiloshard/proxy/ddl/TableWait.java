@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;

@@ -16,7 +16,6 @@ import io.kiloshard.sql.plan.PrunePageNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Runs a {@link PrunePageNode}. */
 final class PrunePageOperator implements Operator {

@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.frontend;
 
-import io.kiloshard.core.concurrent.Environment;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.proxy.routing.StatementStatistics;
 import io.kiloshard.proxy.session.Session;
@@ -11,7 +11,6 @@ import io.kiloshard.sql.analysis.IndexAdvisor;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Parser;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -226,7 +226,8 @@ public final class AgentPageReader {
         earlier != null
             ? earlier.precedesStart(page.commitAgeNanos())
             : !spansShards
-                || ReadScope.precedesStart(page.commitAgeNanos(), Environment.getNanos() - startNanos);
+                || ReadScope.precedesStart(
+                    page.commitAgeNanos(), Environment.getNanos() - startNanos);
     return isOrdered || !validator.checksOrder || !validator.canRepeatAttempt();
   }
 }

@@ -3,8 +3,8 @@ package io.kiloshard.proxy.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;

@@ -6,7 +6,6 @@ import io.kiloshard.proxy.transport.ShardTransport;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** A state of several shards that has each transaction whole or not at all. */
 public final class Cut {

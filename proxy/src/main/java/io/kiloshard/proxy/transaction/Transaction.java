@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKeyLocality;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -32,7 +32,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

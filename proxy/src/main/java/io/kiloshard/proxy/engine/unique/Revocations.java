@@ -1,15 +1,14 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Revokes the tokens of {@link PendingClaim}s, so that their rows cannot arrive any more. A
