@@ -2,13 +2,13 @@ package io.kiloshard.proxy.engine.unique;
 
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Revokes the tokens of {@link PendingClaim}s, so that their rows cannot arrive any more. A
@@ -64,8 +64,8 @@ public final class Revocations {
   private Revocations() {}
 
   static long createToken() {
-    return System.currentTimeMillis() << RANDOM_BIT_COUNT
-        | ThreadLocalRandom.current().nextInt(1 << RANDOM_BIT_COUNT);
+    return Environment.getEpochMillis() << RANDOM_BIT_COUNT
+        | Environment.getRandom().nextInt(1 << RANDOM_BIT_COUNT);
   }
 
   /**
