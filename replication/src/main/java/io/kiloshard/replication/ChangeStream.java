@@ -66,6 +66,11 @@ public final class ChangeStream {
     getStream().setFlushedLSN(getStream().getLastReceiveLSN());
   }
 
+  /** Sends the confirmed position now. */
+  public void sendStatus() throws SQLException {
+    getStream().forceUpdateStatus();
+  }
+
   private PGReplicationStream getStream() throws SQLException {
     if (stream == null) {
       stream =

@@ -86,6 +86,17 @@ public final class ChangedRows {
     addRow(newRow);
   }
 
+  /** Tests whether further rows could soon turn the condition's index lookups into a scan. */
+  public boolean isNearlyFull() {
+    return exceedsLimits(MAX_VALUE_COUNT / 2, MAX_VALUE_CHARACTERS / 2);
+  }
+
+  private boolean exceedsLimits(int valueCount, int characterCount) {
+    Collection<ValueList> lists = valuesByColumn.values();
+    return lists.stream().mapToLong(list -> list.characterCount).sum() > characterCount
+        || lists.stream().mapToInt(list -> list.literals.size()).sum() > valueCount;
+  }
+
   public void addAllRows() {
     hashes.set(0, HASH_MASK);
   }
@@ -97,8 +108,7 @@ public final class ChangedRows {
     hashes.set(ByteBuffer.wrap(digest.digest()).getInt() & HASH_MASK);
     valuesByColumn.forEach((name, list) -> list.addValue(row.get(name)));
     Collection<ValueList> lists = valuesByColumn.values();
-    while (lists.stream().mapToLong(list -> list.characterCount).sum() > MAX_VALUE_CHARACTERS
-        || lists.stream().mapToInt(list -> list.literals.size()).sum() > MAX_VALUE_COUNT) {
+    while (exceedsLimits(MAX_VALUE_COUNT, MAX_VALUE_CHARACTERS)) {
       lists.remove(Collections.max(lists, Comparator.comparingInt(list -> list.characterCount)));
     }
   }

@@ -9,7 +9,7 @@ import java.sql.Statement;
 
 /** A summary of rows that is independent of their order. */
 public record Checksum(long rowCount, BigDecimal hashSum) {
-  public static final Checksum EMPTY = new Checksum(0, BigDecimal.ZERO);
+  static final Checksum EMPTY = new Checksum(0, BigDecimal.ZERO);
 
   /** Summarizes the text of {@code values} in the rows of the FROM and WHERE clauses. */
   public static Checksum queryChecksum(Connection connection, String values, String selection)
@@ -24,8 +24,12 @@ public record Checksum(long rowCount, BigDecimal hashSum) {
     }
   }
 
-  public Checksum add(Checksum other) {
+  Checksum add(Checksum other) {
     return new Checksum(rowCount + other.rowCount, hashSum.add(other.hashSum));
+  }
+
+  Checksum subtract(Checksum other) {
+    return new Checksum(rowCount - other.rowCount, hashSum.subtract(other.hashSum));
   }
 
   public String formatDifference(TableName table, Checksum source) {

@@ -69,6 +69,7 @@ public final class SnapshotFollower<C> {
       deferredChanges.clear();
       deferredTransactionIds.clear();
     } while (!applyUntilMarker(snapshot));
+    stream.sendStatus();
   }
 
   /** A commit is decoded before it is visible, for example while it waits for a standby. */

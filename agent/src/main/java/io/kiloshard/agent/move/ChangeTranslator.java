@@ -42,7 +42,11 @@ final class ChangeTranslator {
     List<MovingTable> describeTables(Catalog catalog, List<Table> tables) throws SQLException;
   }
 
+  /** Each takes up to 1 MB. The changes beyond them take one scan of their table. */
+  private static final int MAX_FULL_CONDITION_COUNT = 32;
+
   private final long baseVersion;
+  private final CopyProgress progress = new CopyProgress();
   private final TableDescriber describer;
   private final Map<TableName, MovingTable> movingTables = new LinkedHashMap<>();
   private final BucketSet buckets;
@@ -51,6 +55,10 @@ final class ChangeTranslator {
   private final Map<TableName, Set<String>> actionKeysByReferenceTable = new HashMap<>();
 
   private final Map<TableName, ChangedRows> changedRows = new HashMap<>();
+
+  /** The conditions of earlier {@link #changedRows}, each small enough for index lookups. */
+  private final Map<TableName, List<String>> fullConditions = new HashMap<>();
+
   private @Nullable Catalog catalog;
 
   private PartitionRoots partitionRoots = PartitionRoots.NONE;
@@ -116,6 +124,15 @@ final class ChangeTranslator {
   /** Returns the tables at the stream's position. */
   List<MovingTable> listTables() {
     return List.copyOf(movingTables.values());
+  }
+
+  /** Returns the description at the stream's position, or null for an obsolete table. */
+  @Nullable MovingTable findCurrentDescription(MovingTable moving) {
+    return moving.isObsolete(getCatalog()) ? null : movingTables.get(moving.table().name());
+  }
+
+  CopyProgress getProgress() {
+    return progress;
   }
 
   void setPartitionRoots(PartitionRoots roots) {
@@ -189,7 +206,7 @@ final class ChangeTranslator {
   @Nullable String translateChange(Change change) {
     MovingTable moving = change.moving;
     RowChange row = change.row;
-    if (moving.isObsolete(getCatalog())) {
+    if (moving.isObsolete(getCatalog()) || !progress.isStarted(moving)) {
       return null;
     }
     if (row == null) {
@@ -200,7 +217,9 @@ final class ChangeTranslator {
     }
     // An insert could conflict with an outdated row that is about to be copied again.
     // A child must not arrive while the target still has the outdated version of its parent.
+    // The stream does not tell whether a row version is in the copied pages.
     if (!moving.isDecodedExactly()
+        || !progress.isComplete(moving)
         || hasChangedParent && moving.followsReferenceTable()
         || row.relation().hasFullIdentity()
             && (row.operation() != Operation.INSERT
@@ -255,10 +274,21 @@ final class ChangeTranslator {
 
   private void addChangedRows(MovingTable moving, RowChange row) {
     hasRecopiedCascadingRow |= moving.hasPrimaryKeyTrigger();
-    changedRows
-        .computeIfAbsent(
-            moving.table().name(), _ -> moving.createChangedRows(row.relation().identity()))
-        .addRows(row);
+    TableName name = moving.table().name();
+    ChangedRows rows =
+        changedRows.computeIfAbsent(name, _ -> moving.createChangedRows(row.relation().identity()));
+    rows.addRows(row);
+    if (!row.relation().hasFullIdentity()
+        && rows.isNearlyFull()
+        && fullConditions.values().stream().mapToInt(List::size).sum() < MAX_FULL_CONDITION_COUNT) {
+      closeCondition(name);
+    }
+  }
+
+  private void closeCondition(TableName name) {
+    fullConditions
+        .computeIfAbsent(name, _ -> new ArrayList<>())
+        .add(Objects.requireNonNull(changedRows.remove(name)).formatCondition());
   }
 
   /** The stream has the old values of only the replica identity. */
@@ -271,18 +301,20 @@ final class ChangeTranslator {
                         && !Objects.equals(row.oldRow().get(name), row.newRow().get(name)));
   }
 
-  /** Returns the rows that the changes since the last call have left to be copied again. */
-  Map<MovingTable, ChangedRows> takeChangedRows() {
+  /** Returns conditions for the rows that the changes since the last call have left to copy. */
+  Map<MovingTable, List<String>> takeChangedRows() {
     // An action on the target's outdated row may have reached rows that it missed on the source.
     if (hasRecopiedCascadingRow && referenceActionCount > verifiedActionCount) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "a foreign key action of a reference table overlapped the update of a moving row");
     }
-    Map<MovingTable, ChangedRows> taken = new HashMap<>();
-    changedRows.forEach(
-        (name, rows) -> taken.put(Objects.requireNonNull(movingTables.get(name)), rows));
-    changedRows.clear();
+    List.copyOf(changedRows.keySet()).forEach(this::closeCondition);
+    Map<MovingTable, List<String>> taken = new HashMap<>();
+    fullConditions.forEach(
+        (name, conditions) ->
+            taken.put(Objects.requireNonNull(movingTables.get(name)), conditions));
+    fullConditions.clear();
     hasChangedParent = false;
     return taken;
   }
@@ -302,6 +334,7 @@ final class ChangeTranslator {
     adoptCatalog(next);
     movingTables.values().removeIf(moving -> moving.isObsolete(next));
     changedRows.keySet().retainAll(movingTables.keySet());
+    fullConditions.keySet().retainAll(movingTables.keySet());
     List<Table> changedTables =
         BucketRows.listTables(next, buckets).stream().filter(this::needsDescription).toList();
     if (!changedTables.isEmpty()) {

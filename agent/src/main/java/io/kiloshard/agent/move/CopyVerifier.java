@@ -1,13 +1,18 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.move.TableChecksums.Difference;
+import io.kiloshard.agent.move.TableChecksums.Readers;
+import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.shard.MoveAttempt;
+import io.kiloshard.replication.TransferSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -24,6 +29,7 @@ import org.postgresql.ds.PGSimpleDataSource;
  * @param checksumFactory creates the comparison of the given tables
  */
 record CopyVerifier(
+    ShardRuntime runtime,
     MoveAttempt attempt,
     MovePeers peers,
     Connection source,
@@ -37,26 +43,23 @@ record CopyVerifier(
   /** A timeout of either kind, and a deadlock. */
   private static final Set<String> LOCK_SQL_STATES = Set.of("57014", "25P03", "40P01");
 
+  /**
+   * Takes a snapshot that can idle for a whole catch-up. {@link ImportWatchdog} would take that for
+   * a stalled source, and ignores this name.
+   */
+  private static final String HOLD_SNAPSHOT_SQL =
+      "SET LOCAL application_name = '%s snapshot'; SET LOCAL idle_in_transaction_session_timeout = %d; SELECT"
+          .formatted(ShardDatabase.APPLICATION_NAME, ImportWriter.SCAN_TIMEOUT_MILLIS);
+
   void verifyCopy() throws SQLException, InterruptedException, ExecutionException {
-    long actionCount = translator.getReferenceActionCount();
-    List<Difference> differences;
-    try (Connection target = writer.openConnection()) {
-      differences =
-          changes.catchUp(
-              () -> {
-                translator.beginVerification(changes.hasDeferredChanges());
-                return checksumFactory
-                    .apply(listComparableTables())
-                    .findDifferences(source, target);
-              });
-    }
+    List<Difference> differences = compareInChunks();
     if (differences.isEmpty()) {
       return;
     }
     // This also detects a schema change as the cause.
     changes.catchUp();
     // A reference table's foreign key action changes the target independently of the stream.
-    if (translator.getReferenceActionCount() > actionCount
+    if (translator.getReferenceActionCount() > 0
         && differences.stream()
             .allMatch(difference -> difference.moving().followsReferenceTable())) {
       differences =
@@ -65,6 +68,64 @@ record CopyVerifier(
     }
     if (!differences.isEmpty()) {
       throw new SqlException(SqlState.INTERNAL_ERROR, differences.getFirst().formatMessage());
+    }
+  }
+
+  private List<Difference> compareInChunks()
+      throws SQLException, InterruptedException, ExecutionException {
+    try (Connection target = openTargetConnection()) {
+      changes.advanceSnapshot(_ -> {});
+      translator.beginVerification(changes.hasDeferredChanges());
+      TableChecksums checksums = checksumFactory.apply(listComparableTables());
+      var readers = new Readers(source, target);
+      if (!checksums.compareChunk(readers, changes.computeChunkDeadline(0))) {
+        compareRemainingChunks(checksums, readers);
+      }
+      source.commit();
+      return checksums.getDifferences();
+    }
+  }
+
+  /** A second connection to each shard keeps a chunk's snapshot during the next catch-up. */
+  private void compareRemainingChunks(TableChecksums checksums, Readers readers)
+      throws SQLException, InterruptedException, ExecutionException {
+    try (Connection oldSource = runtime.openMoverConnection();
+        Connection oldTarget = openTargetConnection();
+        var _ = SnapshotWatchdog.watchConnection(runtime, oldSource)) {
+      TransferSettings.applyMoverSettings(oldSource);
+      for (Connection connection : List.of(oldSource, oldTarget)) {
+        connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+        connection.setAutoCommit(false);
+      }
+      oldTarget.setNetworkTimeout(Runnable::run, ImportWriter.SCAN_TIMEOUT_MILLIS);
+      long correctionNanos;
+      do {
+        String snapshotName =
+            Queries.queryValue(source, String.class, "SELECT pg_catalog.pg_export_snapshot()");
+        Queries.execute(
+            oldSource, "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(snapshotName));
+        Queries.execute(oldTarget, HOLD_SNAPSHOT_SQL);
+        changes.advanceSnapshot(checksums::recordChange);
+        long startNanos = System.nanoTime();
+        readers.target().setNetworkTimeout(Runnable::run, ImportWriter.SCAN_TIMEOUT_MILLIS);
+        checksums.correctSums(new Readers(oldSource, oldTarget), readers);
+        readers.target().setNetworkTimeout(Runnable::run, ImportWriter.TIMEOUT_SECONDS * 1000);
+        correctionNanos = System.nanoTime() - startNanos;
+        oldTarget.commit();
+        oldSource.commit();
+      } while (!checksums.compareChunk(readers, changes.computeChunkDeadline(correctionNanos)));
+    }
+  }
+
+  /** The copied rows have no statistics yet, and the changed ones must be found by an index. */
+  private Connection openTargetConnection() throws SQLException {
+    Connection target = writer.openConnection();
+    try {
+      Queries.execute(target, "SET enable_seqscan = off");
+      return target;
+    } catch (SQLException e) {
+      target.close();
+      throw e;
     }
   }
 
@@ -103,7 +164,10 @@ record CopyVerifier(
     }
   }
 
-  /** Takes both snapshots while no write of a reference table is in progress on either shard. */
+  /**
+   * Takes both snapshots while no write of a reference table is in progress on either shard, and
+   * keeps them for the whole comparison.
+   */
   private List<Difference> compareSnapshots(List<MovingTable> tables)
       throws SQLException, InterruptedException, ExecutionException {
     // Writers lock the first member before the others, so any other order deadlocks with them.
@@ -132,7 +196,10 @@ record CopyVerifier(
             for (Connection holder : lockHolders) {
               holder.commit();
             }
-            return checksumFactory.apply(tables).findDifferences(source, target);
+            TableChecksums checksums = checksumFactory.apply(tables);
+            checksums.compareChunk(
+                new Readers(source, target), System.nanoTime() + Long.MAX_VALUE / 2);
+            return checksums.getDifferences();
           });
     } finally {
       for (Connection holder : lockHolders) {

@@ -17,7 +17,6 @@ import io.kiloshard.replication.TransferSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -146,11 +145,17 @@ final class Export {
               catalog,
               roots.replacePartitions(catalog, BucketRows.listTables(catalog, attempt.buckets())));
       translator.addTables(tables);
+      translator.getProgress().addTables(tables);
 
       phase = Phase.COPYING;
-      Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, null, writer);
+      while (!copier.copyChunk(
+          source, translator, writer, changes.getRangeNanos(), changes.computeChunkDeadline(0))) {
+        changes.advanceSnapshot(_ -> {});
+      }
+      writer.flushCommits();
       phase = Phase.VERIFYING;
       new CopyVerifier(
+              runtime,
               attempt,
               peers,
               source,
@@ -161,11 +166,12 @@ final class Export {
                   new TableChecksums(
                       compared,
                       attempt.buckets(),
+                      changes.getRangeNanos(),
                       copier::sampleStreamCount,
                       new ObsoleteTables(runtime, writer)))
           .verifyCopy();
       phase = Phase.WARMING;
-      TargetWarmer.analyzeTables(writer, copiedRowCounts);
+      TargetWarmer.analyzeTables(writer, copier.getRowCountsByTable());
       peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));
       phase = Phase.STREAMING;
       try (var sequences = new SequenceCopier(runtime, writer)) {

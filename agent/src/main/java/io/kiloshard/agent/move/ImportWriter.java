@@ -99,7 +99,10 @@ final class ImportWriter implements AutoCloseable {
     }
   }
 
-  /** Deletes the rows of a {@link BucketRows#formatSelection}. */
+  /**
+   * Deletes the rows of a {@link BucketRows#formatSelection}, from a table that can lack
+   * statistics.
+   */
   void deleteRows(MovingTable moving, String selection) throws SQLException {
     writeBatch(
         moving,
@@ -110,7 +113,7 @@ final class ImportWriter implements AutoCloseable {
               LockRetry.SET_TIMEOUT_SQL
                   + ";"
                   + formatSetSearchPath(moving)
-                  + "; SET LOCAL synchronous_commit = off; DELETE "
+                  + "; SET LOCAL synchronous_commit = off; SET LOCAL enable_seqscan = off; DELETE "
                   + selection
                   + ";"
                   + formatRecordBatch(catalog));

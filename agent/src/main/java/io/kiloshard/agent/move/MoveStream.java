@@ -3,6 +3,7 @@ package io.kiloshard.agent.move;
 import io.kiloshard.agent.move.ChangeTranslator.Change;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.replication.ChangeEvent;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Applies the source's changes on an attempt's target. The slot is temporary, so PostgreSQL drops
@@ -23,6 +26,12 @@ import java.util.concurrent.ExecutionException;
  */
 final class MoveStream implements ChangeSink<Change> {
   private static final int MAX_BATCH_CHARACTERS = 256 * 1024;
+
+  /**
+   * A chunk lasts at least this many times as long as the reads of changed rows before it. Those
+   * can take a scan, which would otherwise leave the chunks a vanishing share of the time.
+   */
+  private static final int MIN_CHUNK_TO_OVERHEAD_RATIO = 2;
 
   /** Reads the source as of the snapshot whose changes the target has. */
   interface SnapshotReader<T> {
@@ -35,7 +44,10 @@ final class MoveStream implements ChangeSink<Change> {
   private final SnapshotCopier recopier;
   private final SnapshotFollower<Change> follower;
   private final List<ImportWriter.RowChange> batch = new ArrayList<>();
+  private final long minChunkNanos;
   private int batchCharacters;
+  private long recopyNanos;
+  private Consumer<Change> observer = _ -> {};
 
   /**
    * Waits for open write transactions, and starts one with the slot's snapshot on {@code source},
@@ -52,6 +64,9 @@ final class MoveStream implements ChangeSink<Change> {
     this.source = source;
     this.translator = translator;
     this.writer = writer;
+    minChunkNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            runtime.getAgent().getConfig().getInt(Setting.MOVE_CHUNK_MILLIS));
     // Writes may be held, so this copy is not throttled.
     recopier = new SnapshotCopier(runtime, buckets, () -> 1);
     String slotName = "kiloshard_move_" + UUID.randomUUID().toString().replace("-", "");
@@ -105,12 +120,35 @@ final class MoveStream implements ChangeSink<Change> {
   /** Applies exactly the changes that a new snapshot of the source sees, then runs the reader. */
   <T> T catchUp(SnapshotReader<T> reader)
       throws SQLException, InterruptedException, ExecutionException {
-    follower.catchUp(source);
-    flushBatch();
-    recopier.replaceRows(source, translator.takeChangedRows(), writer);
+    advanceSnapshot(_ -> {});
     T result = reader.readSnapshot();
     source.commit();
     return result;
+  }
+
+  /**
+   * As {@link #catchUp()}, but leaves the transaction on the source open. {@code changeObserver}
+   * receives each applied change.
+   */
+  void advanceSnapshot(Consumer<Change> changeObserver)
+      throws SQLException, InterruptedException, ExecutionException {
+    observer = changeObserver;
+    follower.catchUp(source);
+    flushBatch();
+    long startNanos = System.nanoTime();
+    recopier.replaceRows(source, translator.takeChangedRows(), translator.getProgress(), writer);
+    recopyNanos = System.nanoTime() - startNanos;
+  }
+
+  /** Returns the time that a statement of a chunk should take at most. */
+  long getRangeNanos() {
+    return minChunkNanos / 4;
+  }
+
+  /** Returns the end of a chunk that starts now, after {@code correctionNanos} for checksums. */
+  long computeChunkDeadline(long correctionNanos) {
+    return System.nanoTime()
+        + Math.max(minChunkNanos, MIN_CHUNK_TO_OVERHEAD_RATIO * (recopyNanos + correctionNanos));
   }
 
   @Override
@@ -120,6 +158,7 @@ final class MoveStream implements ChangeSink<Change> {
 
   @Override
   public void applyChange(Change change) throws SQLException {
+    observer.accept(change);
     String statement = translator.translateChange(change);
     if (statement != null) {
       batch.add(new ImportWriter.RowChange(change.moving(), statement));

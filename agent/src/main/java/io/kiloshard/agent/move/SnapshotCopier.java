@@ -4,9 +4,8 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.replication.ChangedRows;
+import io.kiloshard.replication.PageScan;
 import io.kiloshard.replication.RowCopier;
-import io.kiloshard.replication.TablePages;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -28,12 +28,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 
-/** Copies the rows of an attempt's buckets as of one snapshot, with one scan for each table. */
+/** Copies the rows of an attempt's buckets that the source's current snapshot sees. */
 final class SnapshotCopier {
   private static final int BATCH_BYTES = 512 * 1024;
-
-  /** Each range is one statement, so that DDL does not wait for a throttled copy's table lock. */
-  private static final int PAGES_PER_STATEMENT = 256;
 
   /** A range whose rows are larger, as with TOAST values, is written while it is read. */
   private static final int MAX_BUFFERED_BYTES = 8 << 20;
@@ -59,6 +56,12 @@ final class SnapshotCopier {
   private int pendingBatchCount;
   private final Queue<byte[]> bufferedRows = new ArrayDeque<>();
   private long bufferedBytes;
+  private final Map<TableName, Long> rowCountsByTable = new HashMap<>();
+
+  /** The copied rows for which the throttle has not slept yet. */
+  private long unthrottledRowCount;
+
+  private long chunkDeadlineNanos = System.nanoTime();
 
   SnapshotCopier(ShardRuntime runtime, BucketSet buckets, StreamLimit streamLimit) {
     this.runtime = runtime;
@@ -78,87 +81,143 @@ final class SnapshotCopier {
     this.maxRowsPerSecond = maxRowsPerSecond;
   }
 
+  Map<TableName, Long> getRowCountsByTable() {
+    return rowCountsByTable;
+  }
+
   /**
-   * Copies the rows that the transaction on {@code source} sees, and returns their counts. A null
-   * {@code condition} selects all.
+   * Continues the copy until {@code deadlineNanos}, and returns whether it is complete. Each range
+   * is one statement, so that DDL does not wait for a throttled copy's table lock.
    */
-  Map<MovingTable, Long> copyTables(
-      Connection source, List<MovingTable> tables, @Nullable String condition, ImportWriter writer)
+  boolean copyChunk(
+      Connection source,
+      ChangeTranslator translator,
+      ImportWriter writer,
+      long rangeNanos,
+      long deadlineNanos)
       throws SQLException, InterruptedException, ExecutionException {
-    Map<MovingTable, Long> rowCounts = new HashMap<>();
+    chunkDeadlineNanos = deadlineNanos;
+    throttleRows();
+    CopyProgress progress = translator.getProgress();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (MovingTable moving : tables) {
-        long initialCount = copiedRowCount.get();
-        Savepoint start = source.setSavepoint();
-        try {
-          copyTable(source, start, moving, condition, writer, executor);
-        } catch (SQLException e) {
-          if (!new ObsoleteTables(runtime, writer).contains(moving)) {
-            throw e;
-          }
-          bufferedRows.clear();
-          bufferedBytes = 0;
+      for (MovingTable listed = progress.getCurrentTable();
+          listed != null && unthrottledRowCount == 0;
+          listed = progress.getCurrentTable()) {
+        MovingTable moving = translator.findCurrentDescription(listed);
+        if (moving == null
+            || !readUnlessObsolete(
+                source,
+                moving,
+                writer,
+                start -> copyRanges(source, start, moving, progress, rangeNanos, writer, executor))
+            || Objects.requireNonNull(progress.getScan()).isComplete()) {
+          progress.finishTable();
         }
-        SnapshotWatchdog.releaseLocks(source, start);
-        rowCounts.put(moving, copiedRowCount.get() - initialCount);
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          break;
+        }
       }
       waitForBatches(0);
     }
-    writer.flushCommits();
-    return rowCounts;
+    return progress.getCurrentTable() == null && unthrottledRowCount == 0;
   }
 
-  /**
-   * Replaces the target's changed rows by those of the source. All deletions come first, so that no
-   * foreign key action reaches a new row through the outdated version of its parent.
-   */
-  void replaceRows(
-      Connection source, Map<MovingTable, ChangedRows> changedRows, ImportWriter writer)
-      throws SQLException, InterruptedException, ExecutionException {
-    var conditions = new HashMap<MovingTable, String>();
-    changedRows.forEach((moving, rows) -> conditions.put(moving, rows.formatCondition()));
-    for (var entry : conditions.entrySet()) {
-      writer.deleteRows(
-          entry.getKey(),
-          BucketRows.formatSelection(entry.getKey().table(), buckets) + " AND " + entry.getValue());
-    }
-    for (var entry : conditions.entrySet()) {
-      copyTables(source, List.of(entry.getKey()), entry.getValue(), writer);
-    }
-  }
-
-  private void copyTable(
+  private void copyRanges(
       Connection source,
-      Savepoint start,
+      @Nullable Savepoint start,
       MovingTable moving,
-      @Nullable String condition,
+      CopyProgress progress,
+      long rangeNanos,
       ImportWriter writer,
       ExecutorService executor)
       throws SQLException, InterruptedException, ExecutionException {
+    PageScan scan = progress.getScan();
+    if (scan == null) {
+      scan = new PageScan(source, moving.table().name(), rangeNanos);
+      progress.setScan(scan);
+    }
+    long initialCount = copiedRowCount.get();
     boolean mayHaveLargeRows = new LargeRows(source, moving).mayExist();
-    if (condition != null) {
-      readRows(source, moving, " AND " + condition, mayHaveLargeRows, writer, executor);
-      source.rollback(start);
-    } else {
-      TableName name = moving.table().name();
-      long fileNode = TablePages.queryFileNode(source, name);
-      long pageCount = TablePages.countPages(source, name);
-      for (long page = 0; page < pageCount; page += PAGES_PER_STATEMENT) {
-        readRows(
-            source,
-            moving,
-            TablePages.formatPageRange(page, page + PAGES_PER_STATEMENT),
-            mayHaveLargeRows,
-            writer,
-            executor);
-        source.rollback(start);
-        writeBatches(moving, BATCH_BYTES, writer, executor);
-      }
-      if (TablePages.queryFileNode(source, name) != fileNode) {
-        throw new SQLException("table " + name + " was rewritten during its copy");
+    scan.readRanges(
+        source,
+        chunkDeadlineNanos,
+        range -> {
+          readRows(source, moving, range, mayHaveLargeRows, writer, executor);
+          ObsoleteTables.releaseLocks(source, start);
+          writeBatches(moving, BATCH_BYTES, writer, executor);
+        });
+    ObsoleteTables.releaseLocks(source, start);
+    writeBatches(moving, 0, writer, executor);
+    rowCountsByTable.merge(moving.table().name(), copiedRowCount.get() - initialCount, Long::sum);
+  }
+
+  /**
+   * Replaces the target's rows that match a condition by those in the source's copied pages. All
+   * deletions come first, so that no new row meets the outdated version of another, in a unique
+   * index or through a foreign key action.
+   */
+  void replaceRows(
+      Connection source,
+      Map<MovingTable, List<String>> conditionsByTable,
+      CopyProgress progress,
+      ImportWriter writer)
+      throws SQLException, InterruptedException, ExecutionException {
+    for (var entry : conditionsByTable.entrySet()) {
+      for (String condition : entry.getValue()) {
+        deleteRows(entry.getKey(), condition, writer);
       }
     }
-    writeBatches(moving, 0, writer, executor);
+    for (var entry : conditionsByTable.entrySet()) {
+      MovingTable moving = entry.getKey();
+      for (int index = 0; index < entry.getValue().size(); index++) {
+        String condition = entry.getValue().get(index);
+        if (index > 0) {
+          // A row can also match an earlier condition.
+          deleteRows(moving, condition, writer);
+        }
+        copyMatchingRows(
+            source, moving, " AND " + condition + progress.formatCopiedCondition(moving), writer);
+      }
+    }
+    if (!conditionsByTable.isEmpty()) {
+      writer.flushCommits();
+    }
+  }
+
+  private void deleteRows(MovingTable moving, String condition, ImportWriter writer)
+      throws SQLException {
+    writer.deleteRows(
+        moving, BucketRows.formatSelection(moving.table(), buckets) + " AND " + condition);
+  }
+
+  private void copyMatchingRows(
+      Connection source, MovingTable moving, String conditionSuffix, ImportWriter writer)
+      throws SQLException, InterruptedException, ExecutionException {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      readUnlessObsolete(
+          source,
+          moving,
+          writer,
+          start -> {
+            boolean mayHaveLargeRows = new LargeRows(source, moving).mayExist();
+            readRows(source, moving, conditionSuffix, mayHaveLargeRows, writer, executor);
+            ObsoleteTables.releaseLocks(source, start);
+            writeBatches(moving, 0, writer, executor);
+          });
+      waitForBatches(0);
+    }
+  }
+
+  /** Returns false if {@code read} has failed because {@code moving} is obsolete. */
+  private boolean readUnlessObsolete(
+      Connection source, MovingTable moving, ImportWriter writer, ObsoleteTables.TableRead read)
+      throws SQLException, InterruptedException, ExecutionException {
+    try {
+      return new ObsoleteTables(runtime, writer).tryRead(source, moving, read);
+    } finally {
+      bufferedRows.clear();
+      bufferedBytes = 0;
+    }
   }
 
   /**
@@ -195,7 +254,6 @@ final class SnapshotCopier {
       MovingTable moving, int maxRemainingBytes, ImportWriter writer, ExecutorService executor)
       throws InterruptedException, ExecutionException {
     while (bufferedBytes > maxRemainingBytes) {
-
       String copyInSql =
           "COPY "
               + moving.table().name().toSql()
@@ -225,7 +283,10 @@ final class SnapshotCopier {
                 return data.length;
               });
       copiedRowCount.addAndGet(rowCount);
-      throttleRows(rowCount);
+      unthrottledRowCount += rowCount;
+      if (System.nanoTime() - chunkDeadlineNanos < 0) {
+        throttleRows();
+      }
     }
   }
 
@@ -238,14 +299,24 @@ final class SnapshotCopier {
     return sampledStreamCount;
   }
 
-  /** Sleeps in short steps, so that a change of the rate takes effect at once. */
-  private void throttleRows(int rowCount) throws InterruptedException {
-    int remainingCount = rowCount;
-    for (int rate = maxRowsPerSecond; rate > 0 && remainingCount > 0; rate = maxRowsPerSecond) {
-      int stepCount = Math.min(remainingCount, rate / 10 + 1);
-      remainingCount -= stepCount;
+  /**
+   * Sleeps in short steps, so that a change of the rate takes effect at once. What is left at the
+   * chunk's deadline delays the next chunk.
+   */
+  private void throttleRows() throws InterruptedException {
+    while (unthrottledRowCount > 0) {
+      int rate = maxRowsPerSecond;
+      if (rate == 0) {
+        unthrottledRowCount = 0;
+        break;
+      }
+      long stepCount = Math.min(unthrottledRowCount, rate / 10 + 1);
+      unthrottledRowCount -= stepCount;
       nextBatchNanos += TimeUnit.SECONDS.toNanos(stepCount) / rate;
       TimeUnit.NANOSECONDS.sleep(nextBatchNanos - System.nanoTime());
+      if (unthrottledRowCount > 0 && System.nanoTime() - chunkDeadlineNanos >= 0) {
+        return;
+      }
     }
     nextBatchNanos = System.nanoTime();
   }

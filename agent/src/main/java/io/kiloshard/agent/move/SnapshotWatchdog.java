@@ -5,7 +5,6 @@ import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.time.Duration;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
@@ -43,15 +42,6 @@ final class SnapshotWatchdog implements AutoCloseable {
     runtime.startThread(
         "snapshot-watchdog", new PeriodicTask(POLL_INTERVAL, watchdog::terminateIfBlocking));
     return watchdog;
-  }
-
-  /**
-   * Releases the table locks that {@code source} has taken since {@code start}, and keeps its
-   * snapshot.
-   */
-  static void releaseLocks(Connection source, Savepoint start) throws SQLException {
-    source.rollback(start);
-    source.releaseSavepoint(start);
   }
 
   private void terminateIfBlocking() throws SQLException {

@@ -1,103 +1,197 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.move.ChangeTranslator.Change;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.replication.ChangedRows;
 import io.kiloshard.replication.Checksum;
-import io.kiloshard.replication.TablePages;
+import io.kiloshard.replication.RunningChecksum;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the rows of an attempt's buckets on the source and on the target. */
-record TableChecksums(
-    List<MovingTable> tables,
-    BucketSet buckets,
-    SnapshotCopier.StreamLimit streamLimit,
-    ObsoleteTables obsoleteTables) {
-  /** Each range is one statement, so the table locks are brief. */
-  private static final int PAGES_PER_STATEMENT = 512;
-
+/**
+ * Compares the rows of an attempt's buckets on the source and on the target. The two have different
+ * pages, so a table is compared once both have scanned all of it, at the same position of the
+ * stream.
+ */
+final class TableChecksums {
   record Difference(MovingTable moving, Checksum source, Checksum target) {
     String formatMessage() {
       return target.formatDifference(moving.table().name(), source);
     }
   }
 
-  /** The target must have the changes that the snapshot of {@code source} sees, and no others. */
-  List<Difference> findDifferences(Connection source, Connection target)
+  /** The connections that read both shards at one position of the stream. */
+  record Readers(Connection source, Connection target) {}
+
+  private static final class Comparison {
+    final MovingTable moving;
+    final RunningChecksum source;
+    final RunningChecksum target;
+    @Nullable ChangedRows changedRows;
+    volatile boolean isObsolete;
+
+    Comparison(MovingTable moving, BucketSet buckets, long rangeNanos) {
+      this.moving = moving;
+      String values = moving.formatChecksumValues();
+      String selection = BucketRows.formatSelection(moving.table(), buckets);
+      source = new RunningChecksum(moving.table().name(), values, selection, rangeNanos);
+      target = new RunningChecksum(moving.table().name(), values, selection, rangeNanos);
+    }
+  }
+
+  private final Map<TableName, Comparison> remainingComparisons = new LinkedHashMap<>();
+  private final List<Difference> differences = new ArrayList<>();
+  private final SnapshotCopier.StreamLimit streamLimit;
+  private final ObsoleteTables obsoleteTables;
+
+  TableChecksums(
+      List<MovingTable> tables,
+      BucketSet buckets,
+      long rangeNanos,
+      SnapshotCopier.StreamLimit streamLimit,
+      ObsoleteTables obsoleteTables) {
+    this.streamLimit = streamLimit;
+    this.obsoleteTables = obsoleteTables;
+    for (MovingTable moving : tables) {
+      remainingComparisons.put(moving.table().name(), new Comparison(moving, buckets, rangeNanos));
+    }
+  }
+
+  List<Difference> getDifferences() {
+    return differences;
+  }
+
+  /** Scans both shards until {@code deadlineNanos}. Returns whether all tables are compared. */
+  boolean compareChunk(Readers readers, long deadlineNanos)
       throws SQLException, InterruptedException, ExecutionException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<List<Checksum>> targetChecksums =
+      Future<?> targetScan =
           executor.submit(
               () -> {
-                List<Checksum> checksums = computeChecksums(target);
+                scanTables(readers.target, comparison -> comparison.target, deadlineNanos);
                 // Ends a transaction, which would time out while the source is slower.
-                target.setAutoCommit(true);
-                return checksums;
+                readers.target.setAutoCommit(true);
+                return true;
               });
       try {
-        List<Checksum> sourceChecksums = computeChecksums(source);
-        var differences = new ArrayList<Difference>();
-        for (int index = 0; index < tables.size(); index++) {
-          Checksum actual = targetChecksums.get().get(index);
-          if (!actual.equals(sourceChecksums.get(index))
-              && !obsoleteTables.contains(tables.get(index))) {
-            differences.add(new Difference(tables.get(index), sourceChecksums.get(index), actual));
-          }
-        }
-        return differences;
+        scanTables(readers.source, comparison -> comparison.source, deadlineNanos);
+        targetScan.get();
       } finally {
-        targetChecksums.cancel(/* mayInterruptIfRunning= */ true);
+        targetScan.cancel(/* mayInterruptIfRunning= */ true);
+      }
+    }
+    for (Comparison comparison : List.copyOf(remainingComparisons.values())) {
+      if (comparison.isObsolete
+          || comparison.source.isComplete() && comparison.target.isComplete()) {
+        remainingComparisons.remove(comparison.moving.table().name());
+        Checksum expected = comparison.source.getTotal();
+        Checksum actual = comparison.target.getTotal();
+        if (!actual.equals(expected) && !obsoleteTables.contains(comparison.moving)) {
+          differences.add(new Difference(comparison.moving, expected, actual));
+        }
+      }
+    }
+    return remainingComparisons.isEmpty();
+  }
+
+  /** Must receive each change that is applied between two chunks. */
+  void recordChange(Change change) {
+    Comparison comparison = remainingComparisons.get(change.moving().table().name());
+    if (comparison == null || !comparison.source.isStarted() && !comparison.target.isStarted()) {
+      return;
+    }
+    if (change.moving().resetVersion() > comparison.moving.resetVersion()) {
+      comparison.isObsolete = true;
+    } else if (change.row() == null) {
+      comparison.changedRows = change.moving().createChangedRows(List.of());
+    } else {
+      if (comparison.changedRows == null) {
+        comparison.changedRows =
+            change.moving().createChangedRows(change.row().relation().identity());
+      }
+      comparison.changedRows.addRows(change.row());
+    }
+  }
+
+  /** Replaces the old versions of the recorded rows by their new ones, in the sums so far. */
+  void correctSums(Readers before, Readers after)
+      throws SQLException, InterruptedException, ExecutionException {
+    for (Comparison comparison : remainingComparisons.values()) {
+      if (comparison.changedRows != null) {
+        String condition = comparison.changedRows.formatCondition();
+        comparison.changedRows = null;
+        correctSum(comparison, comparison.target, condition, before.target, after.target);
+        correctSum(comparison, comparison.source, condition, before.source, after.source);
       }
     }
   }
 
-  private List<Checksum> computeChecksums(Connection connection)
-      throws SQLException, InterruptedException {
-    var checksums = new ArrayList<Checksum>();
-    for (MovingTable moving : tables) {
-      Savepoint start = connection.getAutoCommit() ? null : connection.setSavepoint();
-      try {
-        checksums.add(computeChecksum(connection, start, moving));
-      } catch (SQLException e) {
-        if (!obsoleteTables.contains(moving)) {
-          throw e;
-        }
-        checksums.add(Checksum.EMPTY);
-      }
-      if (start != null) {
-        SnapshotWatchdog.releaseLocks(connection, start);
-      }
-    }
-    return checksums;
+  private void correctSum(
+      Comparison comparison,
+      RunningChecksum checksum,
+      String condition,
+      Connection before,
+      Connection after)
+      throws SQLException, InterruptedException, ExecutionException {
+    readUnlessObsolete(
+        comparison,
+        before,
+        _ -> {
+          // Lets ImportWatchdog see the backend for as long as it has a table lock.
+          Queries.execute(before, "SET LOCAL application_name = DEFAULT");
+          checksum.subtractRows(before, condition);
+        });
+    readUnlessObsolete(comparison, after, _ -> checksum.addRows(after, condition));
   }
 
-  private Checksum computeChecksum(
-      Connection connection, @Nullable Savepoint start, MovingTable moving)
-      throws SQLException, InterruptedException {
-    String values = moving.formatChecksumValues();
-    String selection = BucketRows.formatSelection(moving.table(), buckets);
-    long pageCount = TablePages.countPages(connection, moving.table().name());
-    Checksum total = Checksum.EMPTY;
-    for (long startPage = 0; startPage < pageCount; startPage += PAGES_PER_STATEMENT) {
-      long startNanos = System.nanoTime();
-      String range = TablePages.formatPageRange(startPage, startPage + PAGES_PER_STATEMENT);
-      total = total.add(Checksum.queryChecksum(connection, values, selection + range));
-      if (pageCount > PAGES_PER_STATEMENT) {
-        if (start != null) {
-          connection.rollback(start);
+  private void scanTables(
+      Connection connection, Function<Comparison, RunningChecksum> side, long deadlineNanos)
+      throws SQLException, InterruptedException, ExecutionException {
+    for (Comparison comparison : remainingComparisons.values()) {
+      RunningChecksum checksum = side.apply(comparison);
+      if (!checksum.isComplete()) {
+        readUnlessObsolete(
+            comparison,
+            connection,
+            start ->
+                checksum.addRanges(
+                    connection,
+                    deadlineNanos,
+                    elapsedNanos -> finishRange(connection, start, elapsedNanos)));
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          return;
         }
-        long busyNanos = Math.min(System.nanoTime() - startNanos, CopyBudget.MAX_BUSY_NANOS);
-        TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / streamLimit.awaitStreamCount() - 1)));
       }
     }
-    return total;
+  }
+
+  /** Releases the table lock, and idles for the rest of the stream's share. */
+  private void finishRange(Connection connection, @Nullable Savepoint start, long elapsedNanos)
+      throws SQLException, InterruptedException {
+    ObsoleteTables.releaseLocks(connection, start);
+    long busyNanos = Math.min(elapsedNanos, CopyBudget.MAX_BUSY_NANOS);
+    TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / streamLimit.awaitStreamCount() - 1)));
+  }
+
+  private void readUnlessObsolete(
+      Comparison comparison, Connection connection, ObsoleteTables.TableRead read)
+      throws SQLException, InterruptedException, ExecutionException {
+    if (!comparison.isObsolete && !obsoleteTables.tryRead(connection, comparison.moving, read)) {
+      comparison.isObsolete = true;
+    }
   }
 }

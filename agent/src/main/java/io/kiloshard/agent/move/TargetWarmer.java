@@ -4,6 +4,7 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendProfile;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.AgentLoad;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,14 +26,14 @@ final class TargetWarmer {
   private TargetWarmer() {}
 
   /** Analyzes the tables that the copy has enlarged. Without statistics, lookups can be scans. */
-  static void analyzeTables(ImportWriter writer, Map<MovingTable, Long> copiedRowCounts)
+  static void analyzeTables(ImportWriter writer, Map<TableName, Long> copiedRowCounts)
       throws SQLException {
     try (Connection target = writer.openConnection()) {
       target.setNetworkTimeout(Runnable::run, ImportWriter.SCAN_TIMEOUT_MILLIS);
       for (var entry : copiedRowCounts.entrySet()) {
         try {
           if (entry.getValue() > 0) {
-            analyzeIfEnlarged(target, entry.getKey().table().name().toSql(), entry.getValue());
+            analyzeIfEnlarged(target, entry.getKey().toSql(), entry.getValue());
           }
         } catch (SQLException e) {
           BucketRows.ignoreDroppedTable(e);

@@ -92,6 +92,9 @@ public enum Setting {
   /** Once schema changes have kept restarting a shard's moves for this long, new ones wait. */
   MOVE_DDL_RESTART_MILLIS(300_000, 0, Integer.MAX_VALUE),
 
+  /** How long a move copies or compares rows under one snapshot, between two catch-ups. */
+  MOVE_CHUNK_MILLIS(2000, 1, 3_600_000),
+
   /** CPU utilization of a source or target host above which moves slow down; 100 is unlimited. */
   MOVE_TARGET_CPU_PERCENT(60, 0, 100),
 
