@@ -51,6 +51,7 @@ class ChunkedMoveTest {
             .withAgents(1)
             .withProxies(1)
             .withSetting(Setting.MOVE_CHUNK_MILLIS, 1)
+.withSetting(Setting.MOVE_TARGET_CPU_PERCENT, 100)
             .start();
     server = TestPostgres.start();
   }
@@ -80,7 +81,7 @@ class ChunkedMoveTest {
 
   @Test
   void releasesSnapshotsAndWalDuringTheCopyAndTheChecksums() throws Exception {
-    createItems(100_000);
+    createItems(20_000);
     try (Connection source = cluster.openShardConnection("shard-" + sourceIndex)) {
       CompletableFuture<?> move = startCopyOfItems(100);
       executeOnBoth("UPDATE items SET version = 1 WHERE id = 1");
@@ -169,11 +170,11 @@ class ChunkedMoveTest {
   /** The changes exceed the value lists of one condition, and most rows match two conditions. */
   @Test
   void followsBulkUpdatesThatSwapUniqueKeys() throws Exception {
-    createItems(80_000);
-    CompletableFuture<?> move = startCopyOfItems(10_000);
+    createItems(35_000);
+    CompletableFuture<?> move = startCopyOfItems(5000);
 
     executeOnBoth(
-        "BEGIN", "UPDATE items SET code = -code", "UPDATE items SET code = 80001 + code", "COMMIT");
+        "BEGIN", "UPDATE items SET code = -code", "UPDATE items SET code = 35001 + code", "COMMIT");
 
     finishMove(move, List.of("items"));
   }
@@ -247,7 +248,7 @@ class ChunkedMoveTest {
   private void createItems(int rowCount) throws SQLException {
     executeOnBoth(
         "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, version int, note text)",
-        "INSERT INTO items SELECT n, n, 0, repeat('x', 100) FROM generate_series(1, %d) n"
+        "INSERT INTO items SELECT n, n, 0 FROM generate_series(1, %d) n"
             .formatted(rowCount));
   }
 

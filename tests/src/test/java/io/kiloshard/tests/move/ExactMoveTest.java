@@ -137,13 +137,15 @@ class ExactMoveTest {
     var random = new Random(17);
     String target = cluster.runCommand("shard", "add", "--no-rebalance").strip();
 
-    CompletableFuture<Void> move = startThrottledMove(target);
-    for (int round = 0; round < 12; round++) {
-      for (SampleTable table : tables) {
-        writeRandomRow(table, random);
+    CompletableFuture<Void> move;
+    try (Connection blocker = cluster.openShardConnection(target)) {
+      move = moveUntilLastTable(target, blocker);
+      for (int round = 0; round < 12; round++) {
+        for (SampleTable table : tables) {
+          writeRandomRow(table, random);
+        }
       }
     }
-    cluster.runCommand("moves", "throttle", "0");
     while (!move.isDone()) {
       writeRandomRow(tables.get(random.nextInt(tables.size())), random);
       assertThat(cluster.getStatus().findValuesAsText("last_move_error")).containsOnly("null");
@@ -401,7 +403,26 @@ class ExactMoveTest {
     return shard;
   }
 
-  /** Returns once the move has its snapshot, so that later writes reach it through the stream. */
+  /**
+   * Returns once the move has read all tables, so that later writes reach it through the stream. It
+   * continues when {@code blocker} closes.
+   */
+  private CompletableFuture<Void> moveUntilLastTable(String target, Connection blocker)
+      throws SQLException {
+    Sql.executeSql(connection, "CREATE TABLE z_last (id int)", "INSERT INTO z_last VALUES (1)");
+    Sql.executeSql(blocker, "BEGIN", "LOCK sample.z_last IN SHARE MODE");
+    var move = CompletableFuture.runAsync(() -> moveHomeBucket(target));
+    waitUntil(
+        "the move waits for the last table",
+        () ->
+            Sql.queryLong(
+                    blocker,
+                    "SELECT count(*) FROM pg_locks WHERE relation = 'sample.z_last'::regclass AND NOT granted")
+                > 0);
+    return move;
+  }
+
+  /** Returns once the move has its slot. */
   private static CompletableFuture<Void> startThrottledMove(String target) {
     cluster.runCommand("moves", "throttle", "1");
     var move = CompletableFuture.runAsync(() -> moveHomeBucket(target));
