@@ -1,5 +1,7 @@
 package io.kiloshard.replication;
 
+import io.kiloshard.core.catalog.Column;
+import java.util.stream.IntStream;
 import io.kiloshard.core.catalog.SqlText;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -42,19 +44,42 @@ public final class ChangedRows {
   private final MessageDigest digest = createDigest();
   private final List<String> columnNames;
   private final BitSet hashes = new BitSet();
-  private final Map<String, ValueList> valuesByColumn = new HashMap<>();
+  private final List<Column> keyColumns;
 
-  /** The distinct values of one column, as SQL. */
+  /** By the name of one column, or by those of all {@link #keyColumns}. */
+  private final Map<List<String>, ValueList> valuesByColumns = new HashMap<>();
+
+  /** The distinct values of one column, or the distinct tuples of several, as SQL. */
   private static final class ValueList {
     final Set<String> literals = new HashSet<>();
     boolean hasNull;
     int characterCount;
 
-    void addValue(@Nullable String value) {
-      hasNull |= value == null;
-      if (value != null && literals.add(SqlText.quoteLiteral(value))) {
-        characterCount += value.length() + 8;
+    void addValue(List<String> names, Map<String, @Nullable String> row) {
+      if (row.get(names.getFirst()) == null) {
+        hasNull = true;
+        return;
       }
+      String literal =
+          names.stream()
+              .map(name -> SqlText.quoteLiteral(Objects.requireNonNull(row.get(name))))
+              .collect(Collectors.joining(","));
+      if (literals.add(literal)) {
+        characterCount += literal.length() + 6;
+      }
+    }
+
+    /** A list for each column would make an index scan read all rows of the first one's values. */
+    String formatTupleCondition(List<Column> columns) {
+      return "(%s) IN (SELECT %s FROM (VALUES (%s)) tuples)"
+          .formatted(
+              columns.stream()
+                  .map(column -> formatColumn(column.name()))
+                  .collect(Collectors.joining(",")),
+              IntStream.range(0, columns.size())
+                  .mapToObj(index -> "column" + (index + 1) + "::" + columns.get(index).typeName())
+                  .collect(Collectors.joining(",")),
+              String.join("),(", literals));
     }
 
     String formatCondition(String name, BinaryOperator<String> membershipFormatter) {
@@ -71,12 +96,18 @@ public final class ChangedRows {
    *
    * @param identity columns whose old and new values the stream has
    * @param isSearchable tests whether a column can be compared with a list of literals
+   * @param keyColumns searchable columns without NULL values, to be compared as a tuple
    */
-  public ChangedRows(List<String> identity, Predicate<String> isSearchable) {
+  public ChangedRows(List<String> identity, Predicate<String> isSearchable, List<Column> keyColumns) {
     columnNames = identity.stream().limit(MAX_COLUMN_COUNT).toList();
+    this.keyColumns = keyColumns;
+    List<String> keyNames = keyColumns.stream().map(Column::name).toList();
     columnNames.stream()
         .filter(isSearchable)
-        .forEach(name -> valuesByColumn.put(name, new ValueList()));
+        .forEach(
+            name ->
+                valuesByColumns.put(
+                    keyNames.contains(name) ? keyNames : List.of(name), new ValueList()));
   }
 
   public void addRows(ChangeEvent.RowChange change) {
@@ -92,7 +123,7 @@ public final class ChangedRows {
   }
 
   private boolean exceedsLimits(int valueCount, int characterCount) {
-    Collection<ValueList> lists = valuesByColumn.values();
+    Collection<ValueList> lists = valuesByColumns.values();
     return lists.stream().mapToLong(list -> list.characterCount).sum() > characterCount
         || lists.stream().mapToInt(list -> list.literals.size()).sum() > valueCount;
   }
@@ -106,8 +137,8 @@ public final class ChangedRows {
       digest.update(Objects.requireNonNullElse(row.get(name), "").getBytes(StandardCharsets.UTF_8));
     }
     hashes.set(ByteBuffer.wrap(digest.digest()).getInt() & HASH_MASK);
-    valuesByColumn.forEach((name, list) -> list.addValue(row.get(name)));
-    Collection<ValueList> lists = valuesByColumn.values();
+    valuesByColumns.forEach((names, list) -> list.addValue(names, row));
+    Collection<ValueList> lists = valuesByColumns.values();
     while (exceedsLimits(MAX_VALUE_COUNT, MAX_VALUE_CHARACTERS)) {
       lists.remove(Collections.max(lists, Comparator.comparingInt(list -> list.characterCount)));
     }
@@ -124,8 +155,12 @@ public final class ChangedRows {
       return "true";
     }
     var conditions = new ArrayList<String>();
-    valuesByColumn.forEach(
-        (name, list) -> conditions.add(list.formatCondition(name, membershipFormatter)));
+    valuesByColumns.forEach(
+        (names, list) ->
+            conditions.add(
+                names.size() == 1
+                    ? list.formatCondition(names.getFirst(), membershipFormatter)
+                    : list.formatTupleCondition(keyColumns)));
     // concat prints values as logical decoding does.
     conditions.add(
         "(('x' || pg_catalog.md5(pg_catalog.convert_to(pg_catalog.concat(%s), 'UTF8')))::bit(32)::int4 & %d) = ANY ('{%s}'::int4[])"

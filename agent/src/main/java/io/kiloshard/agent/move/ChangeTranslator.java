@@ -276,7 +276,7 @@ final class ChangeTranslator {
     hasRecopiedCascadingRow |= moving.hasPrimaryKeyTrigger();
     TableName name = moving.table().name();
     ChangedRows rows =
-        changedRows.computeIfAbsent(name, _ -> moving.createChangedRows(row.relation().identity()));
+        changedRows.computeIfAbsent(name, _ -> moving.createChangedRows(row.relation()));
     rows.addRows(row);
     if (!row.relation().hasFullIdentity()
         && rows.isNearlyFull()

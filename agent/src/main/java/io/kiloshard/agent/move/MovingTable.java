@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.replication.PublishedRelation;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.ForeignKey;
@@ -224,15 +225,21 @@ record MovingTable(
     return "pg_catalog.octet_length(t." + SqlText.quoteIdentifier(columnName) + ")";
   }
 
-  /** {@code identity} names the columns whose old values the stream has. */
-  ChangedRows createChangedRows(List<String> identity) {
+  ChangedRows createChangedRows(PublishedRelation relation) {
     List<String> storedNames = table.listStoredColumnNames();
     // An action may have assigned a column on the target, in a version that the source lacks.
-    return new ChangedRows(
-        identity.stream()
+    List<String> identity =
+        relation.identity().stream()
             .filter(name -> storedNames.contains(name) && !actionColumns.contains(name))
-            .toList(),
-        this::isSearchable);
+            .toList();
+    return new ChangedRows(
+        identity,
+        this::isSearchable,
+        identity.stream()
+            .filter(name -> !relation.hasFullIdentity() && isSearchable(name))
+            .map(name -> table.findColumn(name).orElseThrow())
+            .filter(column -> !TypeOids.isUserDefined(column.typeOid()))
+            .toList());
   }
 
   private boolean isSearchable(String name) {

@@ -117,11 +117,11 @@ final class TableChecksums {
     if (change.moving().resetVersion() > comparison.moving.resetVersion()) {
       comparison.isObsolete = true;
     } else if (change.row() == null) {
-      comparison.changedRows = change.moving().createChangedRows(List.of());
+      comparison.changedRows = new ChangedRows(List.of(), _ -> false, List.of());
     } else {
       if (comparison.changedRows == null) {
         comparison.changedRows =
-            change.moving().createChangedRows(change.row().relation().identity());
+            change.moving().createChangedRows(change.row().relation());
       }
       comparison.changedRows.addRows(change.row());
     }

@@ -209,7 +209,7 @@ final class ChangeFollower implements AutoCloseable {
         _ -> {
           List<String> identity =
               relation.identity().stream().filter(table.storedColumns()::contains).toList();
-          return new ChangedRows(identity, table.searchableColumns()::containsKey);
+          return new ChangedRows(identity, table.searchableColumns()::containsKey, List.of());
         });
   }
 

@@ -32,7 +32,7 @@ class ChunkedMoveTest {
           "TABLE swapped (id int PRIMARY KEY, code int UNIQUE, version int, note text)",
           "TABLE deferred (id int PRIMARY KEY DEFERRABLE, code int, version int, note text)",
           "TABLE inexact (id numeric PRIMARY KEY, code int, version int, note text, query tsquery DEFAULT 'a & b')",
-          "TABLE ranged (id int, code int, version int, note text, PRIMARY KEY (id, code)) PARTITION BY RANGE (code)",
+          "TABLE ranged (id int, code int, version int, note text, tag char(4) DEFAULT 'a''', tags int[] DEFAULT '{1}', created timestamptz(3) DEFAULT '2020-01-01 00:00:00.5Z', PRIMARY KEY (tag, id, code, tags, created)) PARTITION BY RANGE (code)",
           "TABLE hashed (id int, code int, version int, note text, mood mood DEFAULT 'good') PARTITION BY HASH (mood)");
 
   private static TestCluster cluster;
