@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.SqlText;
@@ -9,6 +10,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.RelativeTimeResolver;
 import io.kiloshard.proxy.engine.SubstatementContext;
+import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Span;
@@ -20,6 +22,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a statement's date and timestamp literals into a form that no setting affects: the local
@@ -45,13 +49,71 @@ SELECT json_agg(
   END ORDER BY position)
   FROM json_array_elements_text($1) WITH ORDINALITY l(literal, position)""";
 
-  private TimeLiteralConverter() {}
+  private static final List<String> TIME_SETTINGS = List.of("datestyle", "timezone");
+
+  private final StatementText text;
+
+  /** The settings under which the literals must be read. Null once they depend on none. */
+  private @Nullable SettingValues literalSettings;
+
+  private StatementText convertedText;
+
+  TimeLiteralConverter(StatementText text) {
+    this.text = text;
+    convertedText = text;
+  }
+
+  /** Returns the text with the values that its literals had before a setting changed. */
+  StatementText getConvertedText() {
+    return convertedText;
+  }
+
+  boolean haveSettingsChanged(Session session) {
+    SettingValues current = session.getSettingValues();
+    SettingValues parsed = literalSettings;
+    if (parsed == null || parsed.equals(current)) {
+      return false;
+    }
+    return TIME_SETTINGS.stream()
+        .anyMatch(name -> !parsed.getValue(name).equals(current.getValue(name)));
+  }
+
+  /**
+   * A shard reads the literals at each execution. PostgreSQL reads them at Parse, and again only
+   * after a change of the search path or of the statement's tables.
+   */
+  CompletableFuture<?> updateText(
+      Session session, @Nullable StatementPlan previousPlan, int[] parameterTypes) {
+    if (text.isCopy()) {
+      return CompletableFuture.allOf();
+    }
+    if (previousPlan == null
+        || literalSettings != null && !haveSettingsChanged(session)
+        || !previousPlan.searchPath().equals(session.getSearchPath())
+        || TypeChanges.mayAffectStatement(
+            text.sql(), previousPlan.catalog(), session.getGateway().getPlanningCatalog())) {
+      literalSettings = session.getSettingValues();
+      convertedText = text;
+    }
+    if (!haveSettingsChanged(session)) {
+      return CompletableFuture.allOf();
+    }
+    Map<String, String> settings =
+        TIME_SETTINGS.stream()
+            .collect(Collectors.toMap(name -> name, requireNonNull(literalSettings)::getValue));
+    return convertLiterals(session, settings, text.sql(), parameterTypes)
+        .thenAccept(
+            sql -> {
+              convertedText = StatementText.parseStatement(sql);
+              literalSettings = null;
+            });
+  }
 
   /**
    * Returns {@code sql} with the values that its literals have under {@code settings}. Arrays,
    * ranges and the literals of a very long statement are not converted.
    */
-  static CompletableFuture<String> convertLiterals(
+  private static CompletableFuture<String> convertLiterals(
       QueryContext session, Map<String, String> settings, String sql, int[] parameterTypes) {
     List<Token> literals =
         Lexer.tokenize(sql).stream().filter(TimeLiteralConverter::mayBeDate).toList();

@@ -6,11 +6,16 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.catalog.View;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tells which schema changes affect the values that a client has encoded for a statement. */
@@ -89,6 +94,38 @@ final class TypeChanges {
             catalog.views().stream().map(view -> view.name().name()),
             catalog.routines().stream().map(routine -> routine.name()))
         .anyMatch(name -> SqlText.containsName(text, name));
+  }
+
+  static boolean haveSameColumns(Description before, Description after) {
+    return listColumnTypes(before).equals(listColumnTypes(after));
+  }
+
+  static boolean haveSameBinaryRows(Description before, Description after) {
+    List<ColumnType> oldColumns = listColumnTypes(before);
+    List<ColumnType> newColumns = listColumnTypes(after);
+    return oldColumns.size() == newColumns.size()
+        && IntStream.range(0, oldColumns.size())
+            .allMatch(
+                index ->
+                    oldColumns.get(index).name().equals(newColumns.get(index).name())
+                        && keepsBinaryFormat(
+                            oldColumns.get(index).typeOid(), newColumns.get(index).typeOid()));
+  }
+
+  /** Drivers recognize this error by its routine field, and then prepare the statement again. */
+  static SqlException createCachedPlanError() {
+    return new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+        .withField('R', "RevalidateCachedQuery");
+  }
+
+  private record ColumnType(String name, int typeOid, int typeModifier) {}
+
+  private static List<ColumnType> listColumnTypes(Description description) {
+    List<Description.Field> fields = Objects.requireNonNullElse(description.fields(), List.of());
+    return fields.stream()
+        .map(field -> new ColumnType(field.name(), field.typeOid(), field.typeModifier()))
+        .toList();
   }
 
   private record NamedType(String columnName, String typeName) {}
