@@ -240,7 +240,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Ordinary statements of ORMs were refused](bugs/orm-statements-refused.md)
 - [An outer join lost its unmatched rows](bugs/outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bugs/overload-outlasts-slow-shard.md)
-- [`pg_restore --jobs` omits a global index (open)](bugs/parallel-restore-omits-global-index.md)
+- [`pg_restore --jobs` omitted a global index](bugs/parallel-restore-omits-global-index.md)
 - [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bugs/parse-uses-outdated-types.md)
 - [A busy agent reported too few CPUs](bugs/pinned-agent-reports-few-cpus.md)
 - [A query with several statements reported 25P02 for a valid one](bugs/pipeline-reports-wrong-error.md)

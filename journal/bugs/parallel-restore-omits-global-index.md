@@ -1,4 +1,4 @@
-# `pg_restore --jobs` omits a global index (open)
+# `pg_restore --jobs` omitted a global index
 
 **Found by** a model tester (`parallel_restore_loses_global_index`).
 
@@ -6,7 +6,9 @@
 
 **Cause.** A global index needs its table's primary key, which identifies its entries. The dump records no such dependency, so a parallel restore can create the index first.
 
-**Not fixed.** No change was tried. The index could stay pending until the key exists, which needs a new catalog state. Or `pg_depend` could show the dependency, which changes a system relation that ORMs read too.
-Restore with one job, or run the failed statement again afterwards.
+**Fix.** `SchemaExports` recognizes `pg_dump`'s query of `pg_depend`, and adds a row from each global index to its table's primary key. The archive stores that dependency, and `pg_restore` obeys it.
+An archive from an earlier release lacks it; restore that with one job.
 
-**Tests.** `SchemaExportTest.parallelRestoreKeepsAGlobalIndex` and `OpenDifferencesTest.restoreCreatesAGlobalIndexBeforeThePrimaryKey`, both expected to fail.
+**Rejected.** Keeping the index pending until the key exists needs a new catalog state. Showing the dependency to every reader of `pg_depend` would mislead ORMs.
+
+**Test.** `SchemaExportTest.parallelRestoreKeepsAGlobalIndex`.

@@ -125,6 +125,19 @@ RETURN CASE WHEN column_number = 0
             THEN kiloshard.add_global_option(pg_catalog.pg_get_indexdef(index_oid, 0, is_pretty), index_oid, is_pretty)
             ELSE pg_catalog.pg_get_indexdef(index_oid, column_number, is_pretty) END;
 
+-- Extends pg_dump's query of pg_depend, so that a parallel restore creates a global index after the primary key that it needs.
+CREATE OR REPLACE FUNCTION kiloshard.pg_list_index_dependencies()
+RETURNS TABLE (classid oid, objid oid, refclassid oid, refobjid oid, deptype "char")
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT i.tableoid, i.oid, c.tableoid, c.oid, 'n'::"char"
+    FROM pg_index
+    JOIN pg_class i ON i.oid = indexrelid
+    JOIN pg_namespace n ON n.oid = i.relnamespace
+    JOIN kiloshard.list_tables() ON table_schema = nspname AND i.relname = ANY (global_indexes)
+    JOIN pg_constraint c ON conrelid = indrelid AND contype = 'p' AND conindid <> indexrelid
+   WHERE kiloshard.shows_placement()
+$$;
+
 -- Every privilege of the roles that a new object has by default, for pg_dump to revoke before it
 -- grants the real ones. No real entry has this grantor, so none is taken for an initial one.
 CREATE OR REPLACE FUNCTION kiloshard.add_default_grantees(object_type "char") RETURNS aclitem[] STABLE

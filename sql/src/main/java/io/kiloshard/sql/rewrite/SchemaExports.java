@@ -26,6 +26,10 @@ public final class SchemaExports {
   private static final String[] DUMP_SEQUENCE_COLUMNS =
       "format_type ( seqtypid , null ) , seqstart , seqincrement ,".split(" ", -1);
 
+  private static final String[] DUMP_DEPENDENCIES_QUERY =
+      "select classid , objid , refclassid , refobjid , deptype from pg_depend where deptype"
+          .split(" ", -1);
+
   private SchemaExports() {}
 
   /** Returns the rewritten text, or null if the statement needs no change. */
@@ -64,8 +68,12 @@ public final class SchemaExports {
           "kiloshard.describe_table(c.oid) AS obj_description");
       return splicer.renderSpan(new Span(0, sql.length()));
     }
-    return analysis.catalog().tables().stream().allMatch(table -> table.globalIndexes().isEmpty())
-        ? null
+    if (analysis.catalog().tables().stream().allMatch(table -> table.globalIndexes().isEmpty())) {
+      return null;
+    }
+    return new TokenCursor(sql, tokens).isAt(DUMP_DEPENDENCIES_QUERY)
+            && sql.contains("SELECT 'pg_opfamily'::regclass AS classid")
+        ? "SELECT * FROM kiloshard.pg_list_index_dependencies() UNION ALL " + sql
         : RedirectedFunctions.replaceIndexDefinitionCalls(sql, tokens);
   }
 }

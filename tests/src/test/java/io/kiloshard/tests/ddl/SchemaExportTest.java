@@ -209,9 +209,6 @@ class SchemaExportTest {
    * running CREATE INDEX, so {@code by_seller} always precedes {@code sales_pkey}.
    */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/parallel-restore-omits-global-index.md",
-      withExceptions = GlobalIndexRefusedException.class)
   void parallelRestoreKeepsAGlobalIndex(@TempDir Path directory) throws Exception {
     String dumpFile = directory.resolve("shop.dump").toString();
     executeSql(
@@ -226,21 +223,8 @@ class SchemaExportTest {
       runProgram("pg_restore", "", "--jobs=2", dumpFile);
 
       assertThat(runProgram("pg_dump", "", "--schema=shop")).containsPattern("by_seller.*global");
-    } catch (IOException e) {
-      if (String.valueOf(e.getMessage()).contains("this index cannot be global")) {
-        throw new GlobalIndexRefusedException(e);
-      }
-      throw e;
     } finally {
       executeSql(connection, "DROP SCHEMA IF EXISTS shop CASCADE");
-    }
-  }
-
-  private static final class GlobalIndexRefusedException extends Exception {
-    private static final long serialVersionUID = 1L;
-
-    GlobalIndexRefusedException(IOException cause) {
-      super(cause);
     }
   }
 
