@@ -12,6 +12,8 @@
 
 **Test.** `ReferenceLockTest.writeLocksOnlyTheRowsOfItsLimitedSubquery` and `concurrentWorkersTakeEachRowOnce`.
 
+**Regression.** A key of a composite or enum type got `0A000` under `extra_float_digits = 0`, because the rows travelled as text in the session's format. The stage now returns them through `kiloshard.format_exact` (`composite-values.sql`).
+
 **Still open.** Other locking subqueries keep the table lock. Without a LIMIT, a stage would lock rows that the outer query never reads, and another client's SKIP LOCKED would then omit them instead of waiting.
 `ReferenceLockTest.subqueryWithoutALimitLocksOnlyItsRows` is expected to fail.
 

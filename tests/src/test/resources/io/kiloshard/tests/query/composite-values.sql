@@ -18,3 +18,12 @@ SELECT o.*, s.*, count(*) FROM orders o JOIN shops s ON s.shop_id = o.shop_id GR
 SELECT o.details, s.profile ->> 'n', count(s.profile) FROM orders o LEFT JOIN shops s ON s.shop_id = o.shop_id GROUP BY o.buyer_id, s.shop_id ORDER BY o.buyer_id DESC LIMIT 5
 SELECT * FROM (SELECT o.buyer_id, s.profile FROM orders o JOIN shops s ON s.shop_id = o.shop_id GROUP BY o.buyer_id, s.shop_id) g ORDER BY 1
 SELECT o.details, s.profile FROM orders o JOIN shops s ON s.shop_id = o.shop_id WHERE o.buyer_id = 3 GROUP BY o.buyer_id, s.shop_id
+-- A locking subquery passes its keys exactly under any output settings.
+CREATE TYPE voucher_key AS (rate float8, day date)
+CREATE TABLE vouchers (id voucher_key, rates float8[], uses int, PRIMARY KEY (id, rates)) WITH (reference = true)
+INSERT INTO vouchers VALUES ((0.1::float8 + 0.2, '2024-01-02'), ARRAY[0.1::float8 + 0.2], 0), ((0.3, '2024-01-02'), '{0.3}', 0)
+SET extra_float_digits = 0
+UPDATE vouchers SET uses = uses + 1 WHERE (id, rates) = (SELECT id, rates FROM vouchers ORDER BY id DESC LIMIT 1 FOR UPDATE)
+WITH next AS (SELECT v.id AS key FROM vouchers v ORDER BY 1 DESC LIMIT 1 FOR UPDATE SKIP LOCKED) UPDATE vouchers SET uses = uses + 10 FROM next WHERE id = next.key
+RESET extra_float_digits
+SELECT * FROM vouchers ORDER BY id
