@@ -143,12 +143,19 @@ final class ParameterTypeResolver {
         && listRetypedIndexes(plannedTypes, parameters).length > 0;
   }
 
+  /** Text for an outdated type is read as the type that PostgreSQL would have inferred. */
+  private boolean hasFinalUserType(int index) {
+    return TypeOids.isUserDefined(clientTypes[index])
+        && !(hasOutdatedClientTypes && isInferred(index));
+  }
+
   private int[] listRetypedIndexes(int[] plannedTypes, Parameters parameters) {
     return IntStream.range(0, parameters.values().length)
         .filter(
             index ->
                 parameters.values()[index] != null
-                    && parameters.getFormat(index) == Parameters.BINARY_FORMAT
+                    && (parameters.getFormat(index) == Parameters.BINARY_FORMAT
+                        || hasFinalUserType(index))
                     && !TypeChanges.keepsBinaryFormat(clientTypes[index], plannedTypes[index]))
         .toArray();
   }

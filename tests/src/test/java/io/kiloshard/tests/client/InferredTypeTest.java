@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The types that a Parse takes from the plan cache while a column's type changes. */
 class InferredTypeTest {
@@ -199,9 +198,6 @@ class InferredTypeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/domain-parameter-is-reinterpreted.md",
-      withExceptions = AssertionError.class)
   void textValueKeepsItsDomain() throws SQLException {
     createDomainColumn();
 
@@ -230,7 +226,7 @@ class InferredTypeTest {
   }
 
   @Test
-  void binaryValueOfADroppedDomainIsRefused() throws SQLException {
+  void valueOfADroppedDomainIsRefused() throws SQLException {
     createDomainColumn();
 
     assertThat(
@@ -240,9 +236,9 @@ class InferredTypeTest {
                     + "DROP DOMAIN inferred_types.amount\n"
                     + EXECUTE_BINARY
                     + EXECUTE))
-        .containsExactly("E ERROR 0A000");
+        .containsExactly("E ERROR 0A000", "E ERROR 0A000");
 
-    assertThat(queryCodes()).containsExactly("7");
+    assertThat(queryCodes()).isEmpty();
   }
 
   @ParameterizedTest
