@@ -180,8 +180,9 @@ RETURN (
   SELECT bool_or(typnamespace = 'pg_catalog'::regnamespace AND typname ~ name_pattern)
     FROM component JOIN pg_type USING (oid));
 
--- Tests whether parsing a statement fails on the text of a date or time. The statement never runs.
-CREATE OR REPLACE FUNCTION kiloshard.has_invalid_time(statement text, parameter_types regtype[]) RETURNS boolean
+-- Parses a statement, which never runs. Returns the type of the first date or time with invalid text,
+-- an empty string if there is no error, and null for any other error.
+CREATE OR REPLACE FUNCTION kiloshard.find_invalid_time(statement text, parameter_types regtype[]) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
   -- Unique, because a cancellation can leave the prepared statement behind.
@@ -190,13 +191,59 @@ BEGIN
   EXECUTE format('PREPARE %I (%s) AS %s', name,
                  array_to_string(parameter_types || 'text'::regtype, ', '), statement);
   EXECUTE format('DEALLOCATE %I', name);
-  RETURN false;
+  RETURN '';
 EXCEPTION
   WHEN invalid_datetime_format THEN
-    RETURN true;
+    -- Translated messages keep the type's name.
+    RETURN coalesce(substring(SQLERRM COLLATE "C" FROM '(?:date|interval|time(?:stamp)?(?: with time zone)?)(?![a-z])'), 'unknown');
   WHEN data_exception OR integrity_constraint_violation OR invalid_schema_name
        OR syntax_error_or_access_rule_violation THEN
     RETURN NULL;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION kiloshard.has_invalid_time(statement text, parameter_types regtype[]) RETURNS boolean
+RETURN kiloshard.find_invalid_time(statement, parameter_types) <> '';
+
+-- The even elements of `pieces` are texts inside the literals of a statement, and the odd ones are the rest.
+-- Returns the even ones in a form that no setting affects, with null for those that are no date, time or interval.
+-- Each candidate costs one parse of the statement. All are null if that exceeds max_characters.
+CREATE OR REPLACE FUNCTION kiloshard.convert_time_literals(pieces text[], parameter_types regtype[], max_characters bigint)
+RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  converted text[] = array_fill(NULL::text, ARRAY[cardinality(pieces) / 2]);
+  candidate_indexes integer[] = ARRAY(
+    SELECT number FROM unnest(pieces) WITH ORDINALITY p(piece, number)
+     WHERE CASE WHEN number % 2 = 1 THEN false
+                WHEN piece COLLATE "C" ~ '^[\s@]*-' THEN true
+                ELSE kiloshard.find_invalid_time(format('SELECT %L::timestamptz', piece), '{}') = ''
+                     OR kiloshard.find_invalid_time(format('SELECT %L::timetz', piece), '{}') = '' END);
+  piece_index integer;
+  value text COLLATE "C";
+  type_name text;
+BEGIN
+  IF cardinality(candidate_indexes)::bigint * length(array_to_string(pieces, '')) > max_characters THEN
+    RETURN converted;
+  END IF;
+  FOREACH piece_index IN ARRAY candidate_indexes LOOP
+    value = pieces[piece_index];
+    type_name = kiloshard.find_invalid_time(
+      array_to_string(pieces[:piece_index - 1] || 'kiloshard'::text || pieces[piece_index + 1:], ''), parameter_types);
+    IF type_name = 'interval' THEN
+      -- Only the style sql_standard applies a leading sign to the other fields, if none has its own.
+      -- The value is not printed again, because the interval's modifier decides what its fields mean.
+      IF value ~ '^[\s@]*-' AND value !~ '\d.*[\sa-zA-Z,][-+]' THEN
+        converted[piece_index / 2] = regexp_replace(
+          value, '(?<=\d.*[\sa-zA-Z,])(?=\.?\d)',
+          CASE current_setting('intervalstyle') WHEN 'sql_standard' THEN '-0' ELSE '+0' END, 'g');
+      END IF;
+    ELSIF type_name NOT IN ('', 'unknown') THEN
+      -- JSON has the ISO format under every DateStyle.
+      EXECUTE format('SELECT to_json(%L::%s) #>> %L', value, type_name, '{}') INTO value;
+      converted[piece_index / 2] = value;
+    END IF;
+  END LOOP;
+  RETURN converted;
 END
 $$;
 

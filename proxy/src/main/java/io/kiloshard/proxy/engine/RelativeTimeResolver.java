@@ -29,9 +29,9 @@ import java.util.stream.IntStream;
  */
 public final class RelativeTimeResolver {
   /** Each word costs one more copy of the statement. */
-  public static final int MAX_PROBE_CHARACTERS = 4 << 20;
+  private static final int MAX_PROBE_CHARACTERS = 4 << 20;
 
-  public static final String INVALID_WORD = "kiloshard";
+  private static final String INVALID_WORD = "kiloshard";
 
   /**
    * Returns one result for each probe, and then the text for each of the relative words. Unlike a
@@ -108,23 +108,23 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
                             : word));
   }
 
-  public CompletableFuture<List<String>> runProbes(List<String> probes, int[] parameterTypes) {
-    String types =
-        Arrays.stream(parameterTypes)
-            .map(
-                oid ->
-                    oid == TypeOids.UNSPECIFIED || TypeOids.isUserDefined(oid)
-                        ? TypeOids.UNKNOWN
-                        : oid)
-            .mapToObj(Integer::toString)
-            .collect(joining(",", "{", "}"));
+  /** Returns the array of parameter types with which any shard can parse a statement. */
+  public static String formatProbeTypes(int[] parameterTypes) {
+    return Arrays.stream(parameterTypes)
+        .map(
+            oid ->
+                oid == TypeOids.UNSPECIFIED || TypeOids.isUserDefined(oid) ? TypeOids.UNKNOWN : oid)
+        .mapToObj(Integer::toString)
+        .collect(joining(",", "{", "}"));
+  }
 
+  private CompletableFuture<List<String>> runProbes(List<String> probes, int[] parameterTypes) {
     return getGateway()
         .executeOnAnyShard(
             ShardCall.ofCatalogRead(
                 PROBE_QUERY,
                 new String(Json.encode(probes), UTF_8),
-                types,
+                formatProbeTypes(parameterTypes),
                 StartTimes.formatTime(context.getStartTimes().transactionMicros())))
         .thenApply(RelativeTimeResolver::readRow);
   }

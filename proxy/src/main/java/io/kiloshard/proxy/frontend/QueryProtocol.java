@@ -53,6 +53,9 @@ final class QueryProtocol {
   /** The named portal of the last Bind, until another message than its Describe arrives. */
   private @Nullable String boundPortalName;
 
+  /** Whether the unnamed portal has been bound, and has neither started nor ended. */
+  private boolean isUnnamedPortalPending;
+
   private boolean isSkippingUntilSync;
   private boolean isReady;
 
@@ -99,10 +102,14 @@ final class QueryProtocol {
     if (portalName != null && !(message instanceof ClientMessage.Describe)) {
       boundPortalName = null;
       if (!startsOrEndsPortal(message, portalName)) {
-        return startPortal(session.getPortals().getPortal(portalName))
-            .whenComplete((_, failure) -> hasExecuteFailed = failure != null)
-            .thenCompose(_ -> handleMessage(message));
+        return startPortalBefore(portalName, message);
       }
+    }
+    if (isUnnamedPortalPending && startsOrEndsPortal(message, "")) {
+      isUnnamedPortalPending = false;
+    } else if (isUnnamedPortalPending && mayRevealLateSnapshot(message)) {
+      isUnnamedPortalPending = false;
+      return startPortalBefore("", message);
     }
     if (pipeline.isEmpty()) {
       return dispatchMessage(message);
@@ -122,14 +129,39 @@ final class QueryProtocol {
     return switch (message) {
       case ClientMessage.Execute execute -> execute.portalName().equals(portalName);
       case ClientMessage.Close close -> close.isPortal() && close.name().equals(portalName);
+      case ClientMessage.Query _ -> portalName.isEmpty();
       case ClientMessage.Signal.SYNC -> !session.getTransaction().isExplicit();
       default -> false;
     };
   }
 
-  private CompletableFuture<Void> startPortal(Portal portal) {
-    activity.startStatement(portal.getStatement().getText().sql());
-    return Futures.callSafely(() -> portal.takeSnapshot().thenRun(activity::finishStatement));
+  /**
+   * Tests whether {@code message} can write, or tells the client that its Bind has been handled.
+   * Until then the unnamed portal need not start, so that it can still join a pipeline's group.
+   */
+  private boolean mayRevealLateSnapshot(ClientMessage message) {
+    return message == ClientMessage.Signal.FLUSH
+        || message == ClientMessage.Signal.SYNC
+        || message instanceof ClientMessage.Execute execute
+            && session.getPortals().mayWrite(execute.portalName());
+  }
+
+  /** Gives a portal the snapshot of its Bind, and then handles {@code message}. */
+  private CompletableFuture<Void> startPortalBefore(String portalName, ClientMessage message) {
+    // A COMMIT or a ROLLBACK in another portal can have closed it.
+    Portal portal = session.getPortals().findPortal(portalName);
+    if (portal == null) {
+      return handleMessage(message);
+    }
+    return pipeline
+        .executeStatements(false)
+        .thenCompose(
+            _ -> {
+              activity.startStatement(portal.getStatement().getText().sql());
+              return portal.takeSnapshot().thenRun(activity::finishStatement);
+            })
+        .whenComplete((_, failure) -> hasExecuteFailed = failure != null)
+        .thenCompose(_ -> handleMessage(message));
   }
 
   /** Tests for a message that does not depend on earlier statements, and is easy to undo. */
@@ -179,6 +211,7 @@ final class QueryProtocol {
   CompletableFuture<Void> handleError(ClientMessage message, SqlException failure) {
     SqlException error = session.translateError(failure);
     boundPortalName = null;
+    isUnnamedPortalPending = false;
     isDescribeDeferred = false;
     copyStream.abortCopy(error);
     activity.finishStatement();
@@ -397,6 +430,7 @@ final class QueryProtocol {
         session.getStatements().getStatement(bind.statementName()),
         bind.parameters());
     boundPortalName = bind.portalName().isEmpty() ? null : bind.portalName();
+    isUnnamedPortalPending |= bind.portalName().isEmpty();
     pipeline.writeReply(() -> BackendMessages.writeBindComplete(output.getBuffer()));
     return DONE;
   }

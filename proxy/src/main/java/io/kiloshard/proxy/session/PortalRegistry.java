@@ -5,11 +5,13 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.command.Command;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +30,25 @@ public final class PortalRegistry {
 
   /** Returns the portal, or throws 34000. */
   public Portal getPortal(String name) {
-    Portal portal = name.isEmpty() ? unnamedPortal : namedPortals.get(name);
+    Portal portal = findPortal(name);
     if (portal == null) {
       throw new SqlException(
           SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
     }
     return portal;
+  }
+
+  public @Nullable Portal findPortal(String name) {
+    return name.isEmpty() ? unnamedPortal : namedPortals.get(name);
+  }
+
+  /** Tests whether the portal exists, and executing it can change rows. */
+  public boolean mayWrite(String name) {
+    Portal portal = findPortal(name);
+    Command command = portal == null ? null : portal.getStatement().getText().command();
+    return portal != null
+        && !(command instanceof Command.SettingCommand
+            || command instanceof Command.TransactionCommand);
   }
 
   /** Closes the portal if it exists. */
@@ -115,15 +130,22 @@ public final class PortalRegistry {
   void recordSettings(SettingValues values) {
     if (!values.equals(recordedValues)) {
       recordedValues = values;
-      namedPortals.values().forEach(portal -> portal.recordSettings(values));
+      forEachPortal(portal -> portal.recordSettings(values));
     }
   }
 
   /** Tells the cursors the tables that the previous statement may have changed. */
   void recordChanges(TableSet tables) {
-    if (!tables.isEmpty() && !namedPortals.isEmpty()) {
-      namedPortals.values().forEach(portal -> portal.recordChanges(tables));
+    if (!tables.isEmpty()) {
+      forEachPortal(portal -> portal.recordChanges(tables));
     }
+  }
+
+  private void forEachPortal(Consumer<Portal> action) {
+    if (unnamedPortal != null) {
+      action.accept(unnamedPortal);
+    }
+    namedPortals.values().forEach(action);
   }
 
   /** Closes the portals that the transaction created after {@code sequenceNumber}. */

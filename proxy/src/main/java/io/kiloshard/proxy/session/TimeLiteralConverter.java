@@ -4,52 +4,49 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.RelativeTimeResolver;
 import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.sql.rewrite.RelativeWords;
+import io.kiloshard.sql.rewrite.RepeatedLiterals;
+import io.kiloshard.sql.syntax.Escapes;
 import io.kiloshard.sql.syntax.Lexer;
-import io.kiloshard.sql.syntax.Span;
-import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites a statement's date and timestamp literals into a form that no setting affects: the local
- * time in ISO format with its UTC offset. Each of those types reads its own part of that text.
+ * Keeps the values that a prepared statement's date, time and interval literals had at its Parse,
+ * by rewriting them into a form that no setting affects. Only PostgreSQL knows which text has such
+ * a type, so a shard parses the statement with each candidate misspelled in turn.
  */
 final class TimeLiteralConverter {
-  /**
-   * Returns that form for each text, or null for a text that is not a timestamp, or that can be
-   * either a date or a time, such as 040506.
-   */
-  private static final String CONVERT_QUERY =
-"""
-SELECT json_agg(
-  CASE WHEN kiloshard.has_invalid_time(format('SELECT %L::timestamptz, %1$L::timestamp', literal), '{}') IS FALSE
-       THEN (SELECT to_char(local_time, 'YYYY-MM-DD HH24:MI:SS.US')
-                    || CASE WHEN local_time < utc_time THEN to_char(utc_time - local_time, '-HH24:MI:SS')
-                            ELSE to_char(local_time - utc_time, '+HH24:MI:SS') END
-                    || to_char(local_time, ' BC')
-               FROM CAST(literal AS timestamp) local_time, timezone('UTC', literal::timestamptz) utc_time
-              WHERE local_time::date = literal::date
-                AND CASE WHEN kiloshard.has_invalid_time(format('SELECT %L::time', literal), '{}') IS FALSE
-                         THEN local_time::time = literal::time ELSE true END)
-  END ORDER BY position)
-  FROM json_array_elements_text($1) WITH ORDINALITY l(literal, position)""";
+  private static final List<String> TIME_SETTINGS =
+      List.of("datestyle", "intervalstyle", "timezone");
 
-  private static final List<String> TIME_SETTINGS = List.of("datestyle", "timezone");
+  /** The limit of the statement's length times its number of candidates. */
+  private static final int MAX_PROBE_CHARACTERS = 64 << 20;
+
+  private static final String CONVERT_QUERY =
+      "SELECT to_json(kiloshard.convert_time_literals(ARRAY(SELECT json_array_elements_text($1)), $2, %d))"
+          .formatted(MAX_PROBE_CHARACTERS);
+
+  /** A quoted or an unquoted element of an array, a range or a row, at any depth. */
+  private static final Pattern ELEMENT =
+      Pattern.compile("(?<=\")(?!,)[^\\[\\](){}\"\\\\]++(?=\\\\*\")|[^,\\[\\](){}\"\\\\]++");
+
+  private static final Pattern CONTAINER_START = Pattern.compile("\\s*[\\[({]");
+  private static final Pattern SCALAR = Pattern.compile("^[^'\\\\]++$");
 
   private final StatementText text;
 
@@ -109,76 +106,85 @@ SELECT json_agg(
             });
   }
 
-  /**
-   * Returns {@code sql} with the values that its literals have under {@code settings}. Arrays,
-   * ranges and the literals of a very long statement are not converted.
-   */
+  /** Returns {@code sql} with the values that its literals have under {@code settings}. */
   private static CompletableFuture<String> convertLiterals(
-      QueryContext session, Map<String, String> settings, String sql, int[] parameterTypes) {
-    List<Token> literals =
-        Lexer.tokenize(sql).stream().filter(TimeLiteralConverter::mayBeDate).toList();
-    if (literals.isEmpty()
-        || 2L * literals.size() * sql.length() > RelativeTimeResolver.MAX_PROBE_CHARACTERS) {
+      Session session, Map<String, String> settings, String sql, int[] parameterTypes) {
+    // A shard can prepare only data statements.
+    if (!new TokenCursor(sql)
+        .isAtAny("select", "with", "values", "(", "insert", "update", "delete", "merge")) {
       return completedFuture(sql);
     }
-    QueryContext context =
-        SubstatementContext.createContext(session, session.getGateway().withSettings(settings));
-    String texts = new String(Json.encode(literals.stream().map(Token::value).toList()), UTF_8);
-    return context
+    List<String> pieces =
+        splitAtCandidates(RepeatedLiterals.expandComparisons(sql, TimeLiteralConverter::mayBeTime));
+    if (pieces.size() == 1) {
+      return completedFuture(sql);
+    }
+    return SubstatementContext.createContext(session, session.getGateway().withSettings(settings))
         .getDetachedGateway()
-        .executeOnAnyShard(ShardCall.ofCatalogRead(CONVERT_QUERY, texts))
-        .thenCompose(
+        .executeOnAnyShard(
+            ShardCall.ofCatalogRead(
+                CONVERT_QUERY,
+                new String(Json.encode(pieces), UTF_8),
+                RelativeTimeResolver.formatProbeTypes(parameterTypes)))
+        .thenApply(
             result -> {
               String[] values =
                   Json.decode(result.rows().decodeRows().getFirst()[0], String[].class);
-              var candidates = new LinkedHashMap<Token, String>();
+              boolean hasTime = false;
               for (int index = 0; index < values.length; index++) {
                 if (values[index] != null) {
-                  candidates.put(literals.get(index), values[index]);
+                  pieces.set(2 * index + 1, values[index]);
+                  hasTime = true;
                 }
               }
-              return replaceTimeLiterals(context, sql, parameterTypes, candidates);
+              return hasTime ? String.join("", pieces) : sql;
             });
   }
 
-  /** A literal has such a type if a shard rejects a word in its position, and accepts the value. */
-  private static CompletableFuture<String> replaceTimeLiterals(
-      QueryContext context, String sql, int[] parameterTypes, Map<Token, String> candidates) {
-    if (candidates.isEmpty()) {
-      return completedFuture(sql);
+  /** Returns the parts of {@code sql}, with a possible date or time at each odd index. */
+  private static List<String> splitAtCandidates(String sql) {
+    var pieces = new ArrayList<String>();
+    var rest = new StringBuilder();
+    int sqlOffset = 0;
+    for (Token token : Lexer.tokenize(sql)) {
+      if (token.kind() != TokenKind.STRING || !mayBeTime(token.value())) {
+        continue;
+      }
+      String value = token.value();
+      Pattern pattern = CONTAINER_START.matcher(value).lookingAt() ? ELEMENT : SCALAR;
+      List<MatchResult> candidates =
+          pattern
+              .matcher(value)
+              .results()
+              .filter(
+                  match ->
+                      mayBeTime(match.group())
+                          && !match.group().contains("'")
+                          && !RelativeWords.containsWord(match.group()))
+              .toList();
+      if (candidates.isEmpty() || Escapes.needsShard(sql, token)) {
+        continue;
+      }
+      rest.append(sql, sqlOffset, token.start()).append("'");
+      int valueOffset = 0;
+      for (MatchResult candidate : candidates) {
+        pieces.add(rest + escapeText(value.substring(valueOffset, candidate.start())));
+        pieces.add(candidate.group());
+        rest.setLength(0);
+        valueOffset = candidate.end();
+      }
+      rest.append(escapeText(value.substring(valueOffset))).append('\'');
+      sqlOffset = token.end();
     }
-    var probes = new ArrayList<String>();
-    candidates.forEach(
-        (literal, value) -> {
-          probes.add(replaceLiterals(sql, Map.of(literal, RelativeTimeResolver.INVALID_WORD)));
-          probes.add(replaceLiterals(sql, Map.of(literal, value)));
-        });
-    return new RelativeTimeResolver(context)
-        .runProbes(probes, parameterTypes)
-        .thenApply(
-            reply -> {
-              List<Token> literals = List.copyOf(candidates.keySet());
-              for (int index = 0; index < literals.size(); index++) {
-                if (!reply.getFirst().startsWith("10", 2 * index)) {
-                  candidates.remove(literals.get(index));
-                }
-              }
-              return replaceLiterals(sql, candidates);
-            });
+    pieces.add(rest.append(sql, sqlOffset, sql.length()).toString());
+    return pieces;
   }
 
-  private static boolean mayBeDate(Token token) {
-    return token.kind() == TokenKind.STRING
-        && token.value().chars().anyMatch(Character::isDigit)
-        && !RelativeWords.containsWord(token.value());
+  private static boolean mayBeTime(String text) {
+    return text.chars().anyMatch(Character::isDigit);
   }
 
-  private static String replaceLiterals(String sql, Map<Token, String> values) {
-    var splicer = new Splicer(sql);
-    values.forEach(
-        (literal, value) ->
-            splicer.replaceSpan(
-                new Span(literal.start(), literal.end()), SqlText.quoteLiteral(value)));
-    return splicer.renderSpan(new Span(0, sql.length()));
+  private static String escapeText(String text) {
+    return text.replace("'", "''");
   }
 }

@@ -4,10 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.error.SqlState;
 import java.io.ByteArrayOutputStream;
+import java.util.regex.Pattern;
 
 /** Decodes the escape sequences of {@code E'…'} and {@code U&'…'} tokens. */
-final class Escapes {
+public final class Escapes {
+  /** Numeric escapes can form invalid text, and the meaning of \v depends on the server version. */
+  private static final Pattern UNCERTAIN_ESCAPE = Pattern.compile("(?is)u&|e'.*\\\\[0-7xuv]");
+
   private Escapes() {}
+
+  /** Tests for a string token whose escapes only a shard can validate and decode. */
+  public static boolean needsShard(String sql, Token token) {
+    return sql.charAt(token.start()) != '\''
+        && UNCERTAIN_ESCAPE.matcher(sql).region(token.start(), token.end()).lookingAt();
+  }
 
   /** Octal and hexadecimal escapes denote bytes, so the content is assembled as UTF-8. */
   static String decodeBackslashes(String content, int tokenStart) {

@@ -66,7 +66,11 @@ final class ExpressionParser {
       var operands = new ArrayList<Expression>();
       operands.add(left);
       Operator operator = parseInfix(level, operands);
-      left = new Operation(parser.getSpanFrom(start), operator, operands);
+      var operation = new Operation(parser.getSpanFrom(start), operator, operands);
+      if (level == Precedence.MEMBERSHIP) {
+        parser.membershipTests.add(operation);
+      }
+      left = operation;
       parser.increaseDepth();
     }
     parser.restoreDepth(depth);

@@ -7,12 +7,9 @@ import io.kiloshard.sql.syntax.Expression.Operation;
 import io.kiloshard.sql.syntax.Expression.Operator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Parses the operands of operators: constants, names, constructors, casts and subscripts. */
 final class OperandParser {
-  /** Numeric escapes can form invalid text, and the meaning of \v depends on the server version. */
-  private static final Pattern UNCERTAIN_ESCAPE = Pattern.compile("(?is)u&|e'.*\\\\[0-7xuv]");
 
   private final Parser parser;
   private final TokenCursor cursor;
@@ -189,11 +186,7 @@ final class OperandParser {
   }
 
   private Expression parseString() {
-    Token token = cursor.peek();
-    String sql = cursor.getSql();
-    boolean needsShard =
-        sql.charAt(token.start()) != '\''
-            && UNCERTAIN_ESCAPE.matcher(sql).region(token.start(), token.end()).lookingAt();
+    boolean needsShard = Escapes.needsShard(cursor.getSql(), cursor.peek());
     return parseLiteral(needsShard ? LiteralKind.ESCAPED_STRING : LiteralKind.STRING);
   }
 

@@ -29,6 +29,9 @@ public final class Parser {
   /** For each opening parenthesis, the number of tokens in its group. */
   private final int[] groupLengths;
 
+  /** The operations such as BETWEEN, IN and LIKE, in the order of their ends. */
+  final List<Expression.Operation> membershipTests = new ArrayList<>();
+
   private int depth;
 
   private Parser(String sql, List<Token> tokens) {
@@ -61,6 +64,17 @@ public final class Parser {
     }
     var parser = new Parser(sql, tokens);
     return new MergeParser(parser, parser.cursor).parseMerge();
+  }
+
+  /** Parses a statement or a MERGE, and returns its {@link #membershipTests}. */
+  public static List<Expression.Operation> listMembershipTests(String sql) {
+    List<Token> tokens = Lexer.tokenize(sql);
+    var parser = new Parser(sql, tokens);
+    if (new MergeParser(parser, parser.cursor).parseMerge() == null) {
+      parser = new Parser(sql, tokens);
+      parser.statements.parseStatement();
+    }
+    return parser.membershipTests;
   }
 
   /** Returns the offset of the next token. */

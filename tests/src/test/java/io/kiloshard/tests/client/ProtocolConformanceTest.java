@@ -27,6 +27,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Sends the same messages to a proxy and to plain PostgreSQL, and expects the same replies. */
 class ProtocolConformanceTest {
   private static final String CREATE_TABLE = "CREATE TABLE wire (id bigint PRIMARY KEY, note text)";
+  private static final String CREATE_TYPE =
+      "CREATE TYPE wire_event AS (note text, time timestamptz)";
   private static final String PROLOGUE =
       """
       TRUNCATE wire
@@ -48,8 +50,8 @@ class ProtocolConformanceTest {
     reference = TestPostgres.start();
     try (Connection plain = reference.openConnection();
         Connection sharded = TestCluster.getShared().openConnection()) {
-      executeSql(plain, CREATE_TABLE);
-      executeSql(sharded, CREATE_TABLE + " WITH (shard_key = 'id')");
+      executeSql(plain, CREATE_TYPE, CREATE_TABLE);
+      executeSql(sharded, CREATE_TYPE, CREATE_TABLE + " WITH (shard_key = 'id')");
     }
   }
 
@@ -98,20 +100,33 @@ class ProtocolConformanceTest {
         .contains("C EXPLAIN<0>");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/small-protocol-differences.md",
-      withExceptions = AssertionError.class)
-  void unnamedPortalHasTheSnapshotOfItsBind() {
-    repliesAsPostgresDoes(
-        """
-        Parse - SELECT note FROM wire WHERE id = 1
-        Bind - -
-        Parse w UPDATE wire SET note = 'new'
-        Bind w w
-        Execute w
-        Execute -
-        """);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Parse w UPDATE wire SET note = 'new'\nBind w w\nExecute w\nExecute -",
+        "Flush\nParse w DELETE FROM wire\nBind w w\nExecute w\nExecute - 1\nExecute -",
+        "Parse w SET timezone = 'Asia/Tokyo'\nBind w w\nExecute w\nExecute -",
+        "Flush\nDescribePortal -\nExecute -\nBind - s\nExecute -",
+        "Parse - SELECT 1\nBind - -\nExecute -",
+        "Parse w COMMIT\nBind w w\nExecute w\nFlush\nSync\nSELECT 1",
+        "Sync\nExecute -"
+      })
+  void unnamedPortalHasTheSnapshotOfItsBind(String messages) {
+    for (String condition : List.of("id = 1", "id < 6")) {
+      for (String prefix : List.of("", "BEGIN\n")) {
+        repliesAsPostgresDoes(
+            prefix
+                + """
+                Parse u UPDATE wire SET note = 'early' WHERE id = 1
+                Parse s SELECT note, to_timestamp(id) FROM wire WHERE %s ORDER BY id
+                Bind - u
+                Execute -
+                Bind - s
+                """
+                    .formatted(condition)
+                + messages);
+      }
+    }
   }
 
   @Test
@@ -141,7 +156,18 @@ class ProtocolConformanceTest {
         "concat(timestamptz '1800-01-02', timestamptz '2024-01-02 03:04+05:30', interval '1-2 3')",
         "concat(time '2024-01-02 03:04', timetz '2024-01-02 03:04', time '03:04', '12'::int)",
         "concat(time '040506', timetz '040506+02', date '20240102', timestamptz '20240102')",
-        "concat(time '040506+05:30', timetz '040506+05:30')"
+        "concat(time '040506+05:30', timetz '040506+05:30')",
+        "concat(date '010203', timestamptz '2024-01-02 24:00', timestamptz '01/02/2024 23:59:60')",
+        "concat(timetz '03:04', time '02/13/2024 03:04', timestamp 'infinity')",
+        "concat('{01/02/2024,NULL}'::date[], '[0:0]={\"Jan 2, 2024 03:04\"}'::timestamptz[], '{01/02/2024}'::text[])",
+        "concat('[01/02/2024,01/03/2024)'::daterange, '{[2024-01-02, 2024-01-03]}'::tstzmultirange, '{\"[2024-01-02,)\"}'::tstzrange[])",
+        "concat('(01/02/2024,01/02/2024)'::wire_event, '{\"(\\\"it''s, 01/02/2024\\\",\\\"Jan 2, 2024\\\")\"}'::wire_event[])",
+        "concat(interval '-1 2:03', interval '-1 2:03' minute to second, interval '-1 -2:03', '{-1 day 2 hours}'::interval[])",
+        "concat('2024-01-01' BETWEEN timestamp '2023-01-01' AND concat('2024-01-01'), '2024-01-01' NOT BETWEEN concat('2024-01-01 ') AND now())",
+        "concat('01/02/2024 03:04' BETWEEN SYMMETRIC date '2024-01-02' AND timestamptz '2024-01-02 03:00', ('01/02/2024') BETWEEN (date '2024-01-02') AND (date '2024-01-02'))",
+        "concat('01/02/2024' IN (to_timestamp(id), concat('01/02/2024', left(note, 0))), '01/02/2024' NOT IN (date '2024-01-02', now(), note))",
+        "concat(('01/02/2024', 1) IN ((current_date, 1), (concat('01/02/2024'), 1)), '2024-01-02 03:04' IN (date '2024-01-02', now()))",
+        "(SELECT concat(now() > '01/02/2024', max(timestamptz '01/02/2024')) GROUP BY now() > '01/02/2024')"
       })
   void parsedLiteralsKeepTheSettingsOfTheirParse(String expression) {
     repliesAsPostgresDoes(
@@ -151,6 +177,7 @@ class ProtocolConformanceTest {
         Sync
         SET datestyle = 'ISO, DMY'
         SET timezone = 'Asia/Tokyo'
+        SET intervalstyle = sql_standard
         Bind - s 1
         Execute -
         Sync
@@ -164,15 +191,23 @@ class ProtocolConformanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/small-protocol-differences.md",
-      withExceptions = AssertionError.class)
   void preparedArrayLiteralKeepsTheSettingsOfItsPrepare() {
     repliesAsPostgresDoes(
         """
         PREPARE dated AS UPDATE wire SET note = '{01/02/2024}'::date[]::text WHERE id = 1
         SET datestyle = 'ISO, DMY'
         EXECUTE dated
+        """);
+  }
+
+  @Test
+  void preparedIntervalKeepsTheSignsOfTheSqlStandard() {
+    repliesAsPostgresDoes(
+        """
+        SET intervalstyle = sql_standard
+        PREPARE signed AS SELECT interval '-1 2:03', interval '-1-2 3 4:05', interval '-1 +2:03', interval '- 1 day 2 hours ago', interval '-1 2' day to hour, interval '-1.5 days .5 hours' FROM wire WHERE id = 1
+        SET intervalstyle = postgres
+        EXECUTE signed
         """);
   }
 
