@@ -6,9 +6,10 @@
 
 **Cause.** Such rows run as separate statements, so the proxy raised that error itself, before the trigger ran.
 
-**Fix.** If the table has such a trigger, the repeated row runs alone, with a condition for DO UPDATE that raises `21000`. Counting its returned rows would not do,
-because PostgreSQL also fails if the client's condition or a BEFORE UPDATE trigger would skip the update.
+**Fix.** If the table has such a trigger, the repeated row runs alone on the shard of its own key, with a condition for DO UPDATE and a RETURNING list that both raise `21000`. So it fails unless a trigger skips it.
+A `23505` of its table becomes `21000` too, because PostgreSQL finds the conflict first.
 
-**Cost.** If the two rows have different shard keys and the trigger reads the shard key, the error is now the `0A000` of [any such conflict](upsert-proposes-other-shard-key.md).
+**Regression.** The first fix gave the row its holder's shard key. A trigger that reads the key then caused the `0A000` of [any such conflict](upsert-proposes-other-shard-key.md) instead of `21000`.
+`0A000` remains if a subquery in the repeated row's values reads the target table, since the trigger would get another value.
 
 **Test.** `freed-keys.sql`.

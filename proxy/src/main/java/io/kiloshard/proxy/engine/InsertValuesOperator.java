@@ -33,6 +33,7 @@ import io.kiloshard.sql.plan.ValuesPlan;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,8 +52,8 @@ public final class InsertValuesOperator implements Operator {
   private final DeferredOperator withEvaluatedKeys;
   private final @Nullable RowRouter router;
 
-  /** See {@link #divertRow}. */
-  private final @Nullable Integer divertedBucket;
+  /** See {@link #divertRows}. */
+  private final Map<Integer, Integer> divertedBuckets;
 
   /** The statement for all rows, once an execution has had them in one bucket. */
   private volatile @Nullable WholeInsert wholeInsert;
@@ -62,15 +63,15 @@ public final class InsertValuesOperator implements Operator {
   private record WholeInsert(RenumberedSql text, ShardStatement statement) {}
 
   InsertValuesOperator(QueryEngine engine, InsertValuesNode node, List<PlannedQuery> cellQueries) {
-    this(engine, node, cellQueries, null);
+    this(engine, node, cellQueries, Map.of());
   }
 
   private InsertValuesOperator(
       QueryEngine engine,
       InsertValuesNode node,
       List<PlannedQuery> cellQueries,
-      @Nullable Integer divertedBucket) {
-    this.divertedBucket = divertedBucket;
+      Map<Integer, Integer> divertedBuckets) {
+    this.divertedBuckets = divertedBuckets;
     this.engine = engine;
     this.node = node;
     this.cellQueries = cellQueries;
@@ -81,16 +82,17 @@ public final class InsertValuesOperator implements Operator {
   }
 
   /**
-   * Returns an operator that sends the one row of {@code insert} to {@code bucket}, whatever its
-   * shard key. The caller must roll back if ON CONFLICT does not keep it from being inserted there.
+   * Returns an operator that sends rows of {@code insert} to the buckets in {@code bucketsByRow},
+   * whatever their shard keys. The caller must roll back if ON CONFLICT does not keep one from
+   * being inserted there.
    */
-  public static Operator divertRow(Operator insert, int bucket) {
+  public static Operator divertRows(Operator insert, Map<Integer, Integer> bucketsByRow) {
     if (!(insert instanceof InsertValuesOperator values)) {
       throw SqlException.unsupported(
           "a locking clause in an upsert is not supported when its row conflicts with one of another shard key",
           "Lock the rows in a separate statement.");
     }
-    return new InsertValuesOperator(values.engine, values.node, values.cellQueries, bucket);
+    return new InsertValuesOperator(values.engine, values.node, values.cellQueries, bucketsByRow);
   }
 
   @Override
@@ -180,15 +182,11 @@ public final class InsertValuesOperator implements Operator {
       return withEvaluatedKeys
           .loadOperator(context)
           .thenApply(
-              operator -> divertedBucket == null ? operator : divertRow(operator, divertedBucket))
+              operator ->
+                  divertedBuckets.isEmpty() ? operator : divertRows(operator, divertedBuckets))
           .thenCompose(operator -> operator.execute(context, arguments.parameters()));
     }
-    if (divertedBucket != null) {
-      return context
-          .getGateway()
-          .execute(
-              divertedBucket, createWholeCall(arguments).withRouting(ShardCall.ANY_KEY, false));
-    }
+    divertedBuckets.forEach((rowIndex, bucket) -> buckets[rowIndex] = bucket);
     if (buckets.length == 1 || Arrays.stream(buckets).allMatch(bucket -> bucket == buckets[0])) {
       ShardCall call = createWholeCall(arguments);
       return context
@@ -196,7 +194,8 @@ public final class InsertValuesOperator implements Operator {
           .execute(
               buckets[0],
               call.withRouting(
-                  call.keyHash(), plan.evaluatedCells().isEmpty() && !context.isSubstatement()));
+                  divertedBuckets.isEmpty() ? call.keyHash() : ShardCall.ANY_KEY,
+                  plan.evaluatedCells().isEmpty() && !context.isSubstatement()));
     }
     WriteReach.checkTransitionTables(
         context.getGateway().getCatalog(), node.table(), WriteRules.Event.INSERT);

@@ -31,6 +31,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -146,22 +147,42 @@ public final class InsertText {
   /**
    * Renders the rows from {@code start} to before {@code end}. A row with an entry in {@code
    * divertedKeys} takes that shard key, so that it meets the row with which it conflicts. If {@link
-   * #readsExcludedKeys}, such a row must be the only one. With {@code rejectsUpdate}, a row that
-   * reaches DO UPDATE fails with 21000.
+   * #readsExcludedKeys}, such a row must be the only one.
    */
   public RenderedRows renderRows(
+      Parameters clientParameters, int start, int end, Map<Integer, String> divertedKeys) {
+    return renderRows(clientParameters, start, end, divertedKeys, suffix);
+  }
+
+  /** Renders one row of an upsert, which fails with 21000 or 23505 unless a trigger skips it. */
+  public RenderedRows renderFailingRow(Parameters clientParameters, int rowIndex) {
+    // A scalar subquery fails if it has several rows.
+    String failure = "(SELECT true UNION ALL SELECT true)";
+    int end = requireNonNull(insert.onConflict()).assignments().getFirst().span().start();
+    String column =
+        SqlText.quoteIdentifier(insert.getAssignments().getFirst().columns().getFirst());
+    return renderRows(
+        clientParameters,
+        rowIndex,
+        rowIndex + 1,
+        Map.of(),
+        "%s %s = excluded.%2$s WHERE %s RETURNING %3$s"
+            .formatted(sql.substring(insert.sourceSpan().end(), end), column, failure));
+  }
+
+  private RenderedRows renderRows(
       Parameters clientParameters,
       int start,
       int end,
       Map<Integer, String> divertedKeys,
-      boolean rejectsUpdate) {
+      String defaultClauses) {
     if (start > 0) {
-      checkLaterPart(start, end);
+      checkLaterPart(start, end, defaultClauses);
     }
     var splicer = new Splicer(sql);
     var templates = new ArrayList<SqlTemplate>();
     var arguments = new ArrayList<String>();
-    String clauses = rejectsUpdate ? formatFailingSuffix() : suffix;
+    String clauses = defaultClauses;
     for (int rowIndex = start; rowIndex < end; rowIndex++) {
       String shardKey = divertedKeys.get(rowIndex);
       ValuesRow row = rows.get(rowIndex);
@@ -179,7 +200,7 @@ public final class InsertText {
         splicer.replaceSpan(getCell(row, table.routingId()).span(), "DEFAULT");
       }
       templates.add(new SqlTemplate(splicer.renderSpan(row.span())));
-      clauses = rejectsUpdate ? clauses : restoreExcludedKeys(rowIndex);
+      clauses = restoreExcludedKeys(rowIndex);
     }
     String prefix =
         sql.substring(insert.span().start(), insert.columnsSpan().end())
@@ -193,36 +214,32 @@ public final class InsertText {
     return new RenderedRows(text.sql(), text.selectTypes(types), parameters);
   }
 
-  /** Replaces the condition of DO UPDATE by a scalar subquery that has two rows. */
-  private String formatFailingSuffix() {
-    Insert.OnConflict onConflict = requireNonNull(insert.onConflict());
-    return sql.substring(insert.sourceSpan().end(), onConflict.assignments().getLast().span().end())
-        + " WHERE (SELECT true UNION ALL SELECT true) "
-        + sql.substring(onConflict.span().end());
-  }
-
-  /**
-   * Tests for a statement of one row, without a subquery, from whose given shard key or routing ID
-   * a column is generated.
-   */
-  public boolean generatesFromOneGivenKey() {
-    return rows.size() == 1
-        && table.columns().stream()
+  /** Tests whether a column is generated from the row's given shard key or routing ID. */
+  public boolean generatesFromGivenKey(int rowIndex) {
+    return table.columns().stream()
             .anyMatch(
                 column ->
                     column.generation() == Column.Generation.COMPUTED
                         && KeyColumns.dependsOnKey(table, column.name()))
-        && !hasArbitraryKey(0)
-        && Lexer.tokenize(sql).stream().noneMatch(token -> token.is("select") || token.is("table"));
+        && !hasArbitraryKey(rowIndex);
+  }
+
+  /** Tests whether a subquery of ON CONFLICT may be joined by the proposed shard key. */
+  public boolean mayReadProposedBucket(Catalog catalog) {
+    String text = suffix.toLowerCase(Locale.ROOT);
+    return readsExcludedKeys()
+        && catalog.tables().stream()
+            .filter(other -> other.isDistributed() && !other.name().equals(table.name()))
+            .anyMatch(other -> SqlText.containsName(text, other.name().name()));
   }
 
   /** Throws 0A000 if a subquery for these rows would see those that earlier parts have written. */
-  private void checkLaterPart(int start, int end) {
+  private void checkLaterPart(int start, int end, String clauses) {
     Stream<String> cells =
         rows.subList(start, end).stream()
             .flatMap(row -> row.cells().stream())
             .map(cell -> cell.span().getText(sql));
-    if (Stream.concat(Stream.of(getWithClause(), suffix), cells).anyMatch(this::mayQueryTarget)) {
+    if (Stream.concat(Stream.of(getWithClause(), clauses), cells).anyMatch(this::mayQueryTarget)) {
       throw SqlException.unsupported(
           "a subquery that can see the writes of an INSERT into %s is not supported if its rows share a global unique key, or conflict with other shard keys"
               .formatted(table.name()),

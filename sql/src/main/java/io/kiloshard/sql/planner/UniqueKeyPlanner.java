@@ -46,7 +46,10 @@ final class UniqueKeyPlanner {
     Statement statement = root.getStatement();
     List<GlobalUniqueKey> keys = listAffectedKeys(root);
     String qualifier = root.getSources().getFirst().getQualifier();
-    String recordingSql = OldKeys.addRecording(parsed.getAnalysis(), table, keys);
+    Description description =
+        planner.getContext().describeStatement(parsed.getSql(), parsed.getDeclaredTypes());
+    String recordingSql =
+        OldKeys.addRecording(parsed.getAnalysis(), table, keys, description.parameterTypes());
     String sql =
         (recordingSql != null ? recordingSql : parsed.getSql().substring(0, statement.span().end()))
             + (root.getItems().isEmpty() ? " RETURNING " : ", ")
@@ -58,8 +61,6 @@ final class UniqueKeyPlanner {
                 .map(key -> new KeySql(table, key).formatKeyColumns(qualifier))
                 .collect(joining(", "))
             + (recordingSql != null ? ", " + OldKeys.RETURNED_VALUE : "");
-    Description description =
-        planner.getContext().describeStatement(parsed.getSql(), parsed.getDeclaredTypes());
     Plan write = planner.planUnclaimedWrite(sql, description.parameterTypes());
     var general =
         new ClaimKeysNode(

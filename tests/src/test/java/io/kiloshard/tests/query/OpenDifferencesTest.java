@@ -99,18 +99,12 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/keys-freed-too-late.md",
-      withExceptions = AssertionError.class)
   void updateRejectsASwapByTheRowOfASubquery() throws SQLException, IOException {
     checkPairsOfRows(
         "UPDATE codes SET (code) = (SELECT %1$d + %2$d - code) WHERE id IN (%1$d, %2$d)");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/keys-freed-too-late.md",
-      withExceptions = AssertionError.class)
   void updateRejectsASwapByATrigger() throws SQLException, IOException {
     checkPairsOfRows(
         "UPDATE codes SET code = NULL WHERE id IN (%1$d, %2$d)",
@@ -151,9 +145,6 @@ class OpenDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/upsert-proposes-other-shard-key.md",
-      withExceptions = AssertionError.class)
   void upsertOfSeveralRowsGeneratesColumnsFromTheProposedKeys() throws SQLException, IOException {
     schema.executeOnBoth(
         "CREATE TABLE shares (id int, name text UNIQUE, ratio int GENERATED ALWAYS AS (100 / id) STORED) WITH (shard_key = 'id')",

@@ -5,7 +5,10 @@ INSERT INTO users VALUES (9, 'a') ON CONFLICT (email) DO UPDATE SET nickname = e
 INSERT INTO users VALUES (9, 'a', 9) ON CONFLICT (email) DO NOTHING
 INSERT INTO users VALUES (8, 'b', 1), (9, 'a', 2) ON CONFLICT (email) DO NOTHING
 INSERT INTO users VALUES (9, 'a', 1) ON CONFLICT (email) DO UPDATE SET nickname = 'referred'
-REFUSED INSERT INTO users VALUES (9, 'a', 1), (10, 'b', 1) ON CONFLICT (email) DO UPDATE SET nickname = 'referred'
+INSERT INTO users VALUES (9, 'a', 1), (10, 'b', 1) ON CONFLICT (email) DO UPDATE SET nickname = 'referred'
+CREATE TABLE guests (id bigint PRIMARY KEY, email text UNIQUE, referrer_id bigint CHECK (referrer_id <> id)) WITH (shard_key = 'id')
+INSERT INTO guests VALUES (1, 'a')
+REFUSED INSERT INTO guests VALUES (9, 'a', 1), (10, 'b', 1) ON CONFLICT (email) DO UPDATE SET referrer_id = NULL
 CREATE TABLE signups (user_id bigint) WITH (shard_key = 'user_id')
 CREATE FUNCTION prepare_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.nickname := 'new'; RETURN NEW; END $$
 CREATE TRIGGER prepare_user BEFORE INSERT ON users FOR EACH ROW EXECUTE FUNCTION prepare_user()

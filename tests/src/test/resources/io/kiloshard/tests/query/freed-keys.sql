@@ -76,3 +76,53 @@ INSERT INTO shares VALUES (2, 'a', 2) ON CONFLICT (name) DO UPDATE SET base = 3
 INSERT INTO shares VALUES (1000, 'a', 2) ON CONFLICT DO NOTHING
 INSERT INTO shares VALUES (2, 'a', 1) ON CONFLICT (name) DO UPDATE SET base = excluded.ratio RETURNING *
 SELECT * FROM shares
+INSERT INTO shares VALUES (3, 'c', 0), (4, 'd', 0), (5, 'e', 0)
+INSERT INTO shares VALUES (6, 'f', 0), (7, 'c', 7) ON CONFLICT DO NOTHING
+INSERT INTO shares VALUES (6, 'f', 0), (7, 'c', 3), (8, 'd', 4), (5, 'e', 1), (9, 'g', 0) ON CONFLICT (name) DO UPDATE SET base = -excluded.base RETURNING *
+INSERT INTO shares VALUES (10, 'c', 3), (11, 'd', 4), (12, 'c', 3) ON CONFLICT DO NOTHING RETURNING *
+INSERT INTO shares VALUES (10, 'c', 3), (11, 'd', 4) ON CONFLICT (name) DO UPDATE SET base = -excluded.ratio RETURNING *
+INSERT INTO shares VALUES (10, 'c', (SELECT 10 FROM shares WHERE id = 1)) ON CONFLICT DO NOTHING
+INSERT INTO shares VALUES (5 + 5, 'c', (SELECT 3 FROM shares WHERE id = 1)), (11, 'h', 0) ON CONFLICT (name) DO UPDATE SET base = (SELECT -count(*) FROM steps WHERE steps.id = shares.id) RETURNING *
+INSERT INTO shares SELECT n + 20, name, id FROM shares, generate_series(1, 1) n WHERE id IN (3, 4) ON CONFLICT (name) DO UPDATE SET base = -7
+INSERT INTO shares VALUES (12, 'c', 0), (13, 'd', 0) ON CONFLICT (name) DO UPDATE SET base = (SELECT -sum(n) FROM generate_series(1, excluded.id) n) RETURNING *
+SELECT * FROM shares ORDER BY id
+-- A repeated key gets 21000, also if a trigger reads the shard key or a table.
+CREATE TABLE offers (id int PRIMARY KEY, sku text UNIQUE, label text) WITH (shard_key = 'id')
+CREATE FUNCTION label_offer() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF NEW.id < 0 OR EXISTS (SELECT FROM offers WHERE id = NEW.id AND label = 'closed') THEN RETURN NULL; END IF; NEW.label := coalesce(NEW.label, NEW.id::text); RETURN NEW; END $$
+CREATE TRIGGER label_offer BEFORE INSERT ON offers FOR EACH ROW EXECUTE FUNCTION label_offer()
+INSERT INTO offers VALUES (20, 'x', NULL), (21, 'y', 'closed')
+INSERT INTO offers VALUES (1, 'a'), (2, 'a') ON CONFLICT (sku) DO UPDATE SET label = excluded.label
+INSERT INTO offers VALUES (1, 'a'), (20, 'a') ON CONFLICT (sku) DO UPDATE SET label = excluded.label RETURNING *
+INSERT INTO offers VALUES (1, 'a'), (1, 'a') ON CONFLICT (sku) DO UPDATE SET label = excluded::text
+INSERT INTO offers VALUES (1, 'a'), (3, 'a') ON CONFLICT (sku) DO UPDATE SET label = (SELECT position FROM steps WHERE steps.id = offers.id)
+INSERT INTO offers VALUES (1, 'a'), (-2, 'a'), (21, 'a'), (4, 'b') ON CONFLICT (sku) DO UPDATE SET label = excluded.label RETURNING *
+SELECT * FROM offers ORDER BY id
+-- A swap fails in each form of SET, and valid changes in those forms succeed.
+CREATE TYPE shade AS ENUM ('dark', 'light')
+CREATE TABLE slots (id int PRIMARY KEY, code int UNIQUE, note varchar(5), shade shade, tags text[], delay interval hour) WITH (shard_key = 'id')
+INSERT INTO slots SELECT n, n FROM generate_series(1, 12) n
+UPDATE slots SET (code, note) = (SELECT 13 - code, 'x')
+UPDATE slots SET (note, code) = (SELECT 'x', other.code FROM slots other WHERE other.id = 13 - slots.id)
+UPDATE slots SET (code) = (SELECT max(13 - other.code) FROM slots other WHERE other.id = slots.id)
+UPDATE slots SET (code, note) = (SELECT -code AS negated, 'y' WHERE id % 3 > 0 ORDER BY negated)
+UPDATE slots SET (code) = (SELECT DISTINCT slots.id + 100 FROM generate_series(1, 2) ORDER BY slots.id + 100)
+UPDATE slots SET (code) = (SELECT generate_series(id, id))
+SELECT * FROM slots ORDER BY id
+CREATE FUNCTION mirror_code() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.code := CASE WHEN NEW.shade = 'light' THEN -OLD.code ELSE 13 - OLD.code END; RETURN NEW; END $$
+CREATE TRIGGER mirror_code BEFORE UPDATE ON slots FOR EACH ROW EXECUTE FUNCTION mirror_code()
+UPDATE slots SET note = 'z'
+UPDATE slots SET note = 5
+UPDATE slots SET shade = 'dark'
+UPDATE slots SET tags[1] = 'a', note = NULL
+UPDATE slots SET note = 'too long', shade = 'light'
+UPDATE slots SET delay = '2', tags[1] = 'a', shade = 'light'
+UPDATE slots SET note = 7
+UPDATE slots SET (tags, note) = ('{b}', DEFAULT)
+SELECT * FROM slots ORDER BY id
+-- A row that runs in its holder's bucket must not read its own bucket there.
+CREATE TABLE pairs (id int, other int, total int) WITH (shard_key = 'id')
+CREATE UNIQUE INDEX ON pairs (least(id, other), greatest(id, other))
+INSERT INTO pairs SELECT n, 13 - n FROM generate_series(1, 6) n
+INSERT INTO pairs VALUES (12, 1), (11, 2), (10, 3), (9, 4) ON CONFLICT (least(id, other), greatest(id, other)) DO UPDATE SET total = (SELECT position FROM steps WHERE steps.id = pairs.id) + excluded.id RETURNING *
+REFUSED INSERT INTO pairs VALUES (12, 1), (11, 2), (10, 3), (9, 4) ON CONFLICT (least(id, other), greatest(id, other)) DO UPDATE SET total = (SELECT position FROM steps WHERE steps.id = excluded.id) RETURNING *
+REFUSED INSERT INTO shares VALUES (12, 'c', 0) ON CONFLICT (name) DO UPDATE SET base = -(SELECT position FROM steps WHERE steps.id = excluded.id) RETURNING *

@@ -13,6 +13,7 @@ import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.sql.plan.InsertText;
 import io.kiloshard.sql.plan.RenumberedSql;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ final class InsertVariants {
 
   /** Repeated upserts of one row differ only in their parameters. */
   private volatile @Nullable PlannedText lastPlan;
+
+  private volatile boolean hasCheckedSubqueries;
 
   InsertVariants(QueryEngine engine, InsertText text) {
     this.engine = engine;
@@ -65,6 +68,21 @@ final class InsertVariants {
                     .withField('n', name);
               }
             });
+  }
+
+  /**
+   * Fails with 0A000 if a subquery is joined by {@code excluded}'s shard key, whose rows are not on
+   * the holder's shard. The planner refuses that once the key is replaced by its value.
+   */
+  CompletableFuture<Void> checkSubqueries(
+      QueryContext context, Parameters parameters, int rowIndex, String holder) {
+    if (hasCheckedSubqueries || !text.mayReadProposedBucket(context.getGateway().getCatalog())) {
+      hasCheckedSubqueries = true;
+      return CompletableFuture.allOf();
+    }
+    return planRows(
+            context, text.renderRows(parameters, rowIndex, rowIndex + 1, Map.of(rowIndex, holder)))
+        .thenRun(() -> hasCheckedSubqueries = true);
   }
 
   /** The key that a diverted row takes can violate a CHECK that its own key satisfies. */

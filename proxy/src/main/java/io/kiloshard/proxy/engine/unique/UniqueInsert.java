@@ -134,14 +134,12 @@ record UniqueInsert(
   }
 
   /**
-   * Tests for an arbiter whose value would change if a diverted row took its holder's shard key. A
-   * generated column counts too if the row runs alone anyway, because its expression can fail.
+   * Tests for an arbiter whose value would change if a diverted row took its holder's shard key.
    */
-  private boolean keepsOwnShardKey() {
+  private boolean hasKeyDependentArbiter() {
     return arbiters.stream()
-            .flatMap(arbiter -> arbiter.getSql().key().columns().stream())
-            .anyMatch(name -> KeyColumns.dependsOnKey(text.getTable(), name))
-        || text.generatesFromOneGivenKey();
+        .flatMap(arbiter -> arbiter.getSql().key().columns().stream())
+        .anyMatch(name -> KeyColumns.dependsOnKey(text.getTable(), name));
   }
 
   private void trackFreeableKeys(QueryContext context, ClaimingWrite write) {
@@ -471,7 +469,8 @@ record UniqueInsert(
     private List<RowRange> splitAtDiversions(RowRange segment) {
       Set<Integer> divertedRows = findDiversions(segment).keySet();
       var bounds = new TreeSet<>(List.of(segment.end()));
-      if (!divertedRows.isEmpty() && (plan.text.readsExcludedKeys() || plan.keepsOwnShardKey())) {
+      if (!divertedRows.isEmpty()
+          && (plan.text.readsExcludedKeys() || plan.hasKeyDependentArbiter())) {
         divertedRows.forEach(rowIndex -> bounds.addAll(List.of(rowIndex, rowIndex + 1)));
       }
       repeatedRows.stream()
@@ -495,35 +494,93 @@ record UniqueInsert(
       if (diversions.isEmpty() && range.end() - range.start() == plan.text.getRowCount()) {
         return write.executeWrite(whole, parameters);
       }
-      String holder = plan.keepsOwnShardKey() ? diversions.get(range.start()) : null;
-      InsertText.RenderedRows rows =
-          plan.text.renderRows(
-              parameters,
-              range.start(),
-              range.end(),
-              holder == null ? diversions : Map.of(),
-              repeatedRows.contains(range.start()));
       if (range.end() - range.start() < plan.text.getRowCount()) {
         WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.text.getTable());
       }
+      if (repeatedRows.contains(range.start())) {
+        return executeRepeatedRow(range.start());
+      }
+      // The holder's shard key would change the arbiter or a generated column of these rows.
+      List<Integer> ownKeyRows =
+          diversions.keySet().stream()
+              .filter(
+                  rowIndex ->
+                      plan.hasKeyDependentArbiter() || plan.text.generatesFromGivenKey(rowIndex))
+              .toList();
       return plan.variants
           .checkDivertedRows(context, parameters, diversions.keySet())
-          .thenCompose(_ -> plan.variants.planRows(context, rows))
-          .thenApply(
-              operator ->
-                  holder == null
-                      ? operator
-                      : InsertValuesOperator.divertRow(
-                          operator, plan.arbiters.getFirst().findRowBucket(holder)))
           .thenCompose(
-              operator ->
-                  write
-                      .executeWrite(operator, rows.parameters())
-                      .exceptionally(
-                          failure -> {
-                            throw plan.variants.translateDiversionError(
-                                SqlException.from(failure), diversions.keySet());
-                          }));
+              _ ->
+                  ownKeyRows.isEmpty()
+                      ? CompletableFuture.allOf()
+                      : plan.variants.checkSubqueries(
+                          context,
+                          parameters,
+                          ownKeyRows.getFirst(),
+                          requireNonNull(diversions.get(ownKeyRows.getFirst()))))
+          .thenCompose(_ -> executeDivertedRows(range, diversions, ownKeyRows));
+    }
+
+    /**
+     * The rows in {@code ownKeyRows} run in their holders' buckets. The other diverted rows take
+     * their holders' keys.
+     */
+    private CompletableFuture<String> executeDivertedRows(
+        RowRange range, Map<Integer, String> diversions, List<Integer> ownKeyRows) {
+      var replacedKeys = new HashMap<>(diversions);
+      var bucketsByRow = new HashMap<Integer, Integer>();
+      for (int rowIndex : ownKeyRows) {
+        bucketsByRow.put(
+            rowIndex - range.start(),
+            plan.arbiters.getFirst().findRowBucket(requireNonNull(replacedKeys.remove(rowIndex))));
+      }
+      InsertText.RenderedRows rows =
+          plan.text.renderRows(parameters, range.start(), range.end(), replacedKeys);
+      return plan.variants
+          .planRows(context, rows)
+          .thenCompose(
+              operator -> {
+                // A plan with a locking clause cannot choose the buckets of its rows.
+                if (!ownKeyRows.isEmpty()
+                    && !(operator instanceof InsertValuesOperator)
+                    && !plan.hasKeyDependentArbiter()) {
+                  return executeDivertedRows(range, diversions, List.of());
+                }
+                return write
+                    .executeWrite(
+                        ownKeyRows.isEmpty()
+                            ? operator
+                            : InsertValuesOperator.divertRows(operator, bucketsByRow),
+                        rows.parameters())
+                    .exceptionally(
+                        failure -> {
+                          throw plan.variants.translateDiversionError(
+                              SqlException.from(failure), replacedKeys.keySet());
+                        });
+              });
+    }
+
+    /**
+     * Runs the row's BEFORE triggers on the shard of its own key, and fails unless one skips it.
+     */
+    private CompletableFuture<String> executeRepeatedRow(int rowIndex) {
+      InsertText.RenderedRows row = plan.text.renderFailingRow(parameters, rowIndex);
+      return plan.variants
+          .planRows(context, row)
+          .thenCompose(operator -> operator.execute(context, row.parameters().withResultFormats()))
+          .handle(
+              (result, failure) -> {
+                if (failure == null) {
+                  return result.commandTag();
+                }
+                // PostgreSQL finds the conflict before it checks any other index.
+                SqlException error = SqlException.from(failure);
+                throw error.hasSqlState(SqlState.CARDINALITY_VIOLATION)
+                        || error.hasSqlState(SqlState.UNIQUE_VIOLATION)
+                            && plan.text.getTable().name().name().equals(error.getFields().get('t'))
+                    ? createRepetitionError()
+                    : error;
+              });
     }
 
     private CompletableFuture<?> writeRows(RowRange range) {
@@ -532,10 +589,6 @@ record UniqueInsert(
               (commandTag, failure) -> {
                 if (failure != null) {
                   SqlException error = SqlException.from(failure);
-                  if (repeatedRows.contains(range.start())
-                      && error.hasSqlState(SqlState.CARDINALITY_VIOLATION)) {
-                    throw createRepetitionError();
-                  }
                   // During a move, an agent cannot tell a duplicate from an outdated copy.
                   throw error.hasSqlState(SqlState.SERIALIZATION_FAILURE)
                       ? violations.getOrDefault(error.getFields().get('n'), error)
