@@ -12,6 +12,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.Drain;
+import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -37,6 +38,7 @@ public final class AgentServer implements AutoCloseable {
   private final EventLoopGroup group;
   private final AssignedShards shards;
   private final MetricsServer metrics;
+  private final ClockSampler clockSampler;
   private final AgentContext context;
   private final Map<EventLoop, AgentLoop> loops = new HashMap<>();
   private final List<Runnable> closeActions = new ArrayList<>();
@@ -45,11 +47,13 @@ public final class AgentServer implements AutoCloseable {
   private AgentServer(ClusterConfig config, String nodeName) {
     metrics = MetricsServer.start(config, nodeName);
     group = Transport.createEventLoopGroup("agent", config.getInt(Setting.AGENT_EVENT_LOOPS));
+    clockSampler = ClockSampler.start(config, nodeName, metrics.getRegistry());
     context =
         new AgentContext(
             config,
             nodeName,
             Transport.listEventLoops(group),
+            clockSampler.getClock(),
             new ControlClient(RpcSecurity.from(config)),
             MetadataStore.connect(config),
             metrics.getRegistry());
@@ -91,6 +95,7 @@ public final class AgentServer implements AutoCloseable {
     closeActions.reversed().forEach(Runnable::run);
     context.getMetadataStore().close();
     context.getControlClient().close();
+    clockSampler.close();
     metrics.close();
     Transport.stopEventLoopGroup(group);
   }

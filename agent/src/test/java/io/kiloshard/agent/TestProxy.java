@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.BucketSet;
@@ -46,7 +47,10 @@ public final class TestProxy implements AutoCloseable {
   public long queryId = 1;
 
   TestProxy(InetSocketAddress address, RpcSecurity security) {
-    connection = new ShardConnection(RpcConnection.connect(group.next(), address, security).join());
+    connection =
+        new ShardConnection(
+            RpcConnection.connect(group.next(), address, security).join(),
+            ClusterClock.createAbsent());
   }
 
   public static Participation createTransaction() {

@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -33,7 +34,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
-/** The id-server role: one event loop issues IDs while another thread keeps the lease ahead. */
+/**
+ * The id-server role: one event loop issues IDs while another thread keeps the lease ahead. It is
+ * also a source of cluster time.
+ */
 public final class IdServer implements AutoCloseable {
   /** An ID has 3 bits for the server number. */
   public static final int NUMBER_COUNT = ServerNumbers.ID_NUMBER_COUNT;
@@ -48,6 +52,7 @@ public final class IdServer implements AutoCloseable {
   private final SuccessionFence fence;
   private final HolderWitness witness = new HolderWitness();
   private final MetricsServer metrics;
+  private final ClockSampler clockSampler;
   private final Counter issuedIds;
   private final MetadataStore metadata;
   private final ControlClient controlClient;
@@ -61,6 +66,7 @@ public final class IdServer implements AutoCloseable {
     serverNumber = getServerNumber(config, node.name());
     allocator = new IdAllocator(clock);
     metrics = MetricsServer.start(config, node.name());
+    clockSampler = ClockSampler.start(config, node.name(), metrics.getRegistry());
     issuedIds = metrics.getRegistry().counter("kiloshard.ids.issued");
     metrics
         .getRegistry()
@@ -155,7 +161,7 @@ public final class IdServer implements AutoCloseable {
                   _ -> describeWait(nodeName, server.fence.skipSilentWitnesses()))
               .registerMethod(
                   HolderWitness.METHOD, HolderWitness.Claim.class, server.witness::confirmHolder),
-          peer -> (_, requestId, payload) -> server.allocateRange(peer, requestId, payload));
+          peer -> (type, requestId, payload) -> server.handleFrame(peer, type, requestId, payload));
     } catch (RuntimeException e) {
       server.close();
       throw e;
@@ -179,6 +185,7 @@ public final class IdServer implements AutoCloseable {
     leaseThread.interrupt();
     resolverThread.interrupt();
     witnessThread.interrupt();
+    clockSampler.close();
     controlClient.close();
     metadata.close();
     metrics.close();
@@ -208,6 +215,15 @@ public final class IdServer implements AutoCloseable {
 
   private static long getMonotonicMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private void handleFrame(RpcPeer peer, byte type, int requestId, ByteBuf payload) {
+    if (type == ClockSampler.FRAME_TYPE) {
+      long time = clockSampler.answerSample(payload);
+      peer.sendReply(requestId, out -> out.writeLong(time));
+    } else {
+      allocateRange(peer, requestId, payload);
+    }
   }
 
   private void allocateRange(RpcPeer peer, int requestId, ByteBuf payload) {

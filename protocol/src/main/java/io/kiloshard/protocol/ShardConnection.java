@@ -1,5 +1,7 @@
 package io.kiloshard.protocol;
 
+import io.kiloshard.core.clock.ClusterClock;
+import io.kiloshard.core.clock.ReplyWait;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.RpcConnection;
@@ -15,6 +17,7 @@ import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.TransactionId;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +45,7 @@ public final class ShardConnection {
   private record UnsentRequest(ShardRequest request, CompletableFuture<Void> sent) {}
 
   private final RpcConnection connection;
+  private final ClusterClock clock;
   private final ShardRequestCodec codec = new ShardRequestCodec();
 
   /** The large requests and their successors that are not completely written, oldest first. */
@@ -50,8 +54,9 @@ public final class ShardConnection {
   private final Queue<Runnable> windowWaiters = new ArrayDeque<>();
   private long windowUsedBytes;
 
-  public ShardConnection(RpcConnection connection) {
+  public ShardConnection(RpcConnection connection, ClusterClock clock) {
     this.connection = connection;
+    this.clock = clock;
   }
 
   /**
@@ -107,9 +112,10 @@ public final class ShardConnection {
   private CompletableFuture<ShardReply> sendSmallRequest(ShardRequest request) {
     return connection
         .call(
-            FrameTypes.REQUEST,
-            output -> codec.encodeRequest(output, request),
-            ShardReplyCodec::decodeReply)
+            FrameTypes.PROXY_REQUEST,
+            output -> codec.encodeRequest(output.writeLong(clock.getLatest()), request),
+            this::receiveReply)
+        .thenCompose(reply -> reply)
         .exceptionally(this::convertFailure);
   }
 
@@ -134,15 +140,33 @@ public final class ShardConnection {
     connection
         .callUnordered(
             FrameTypes.LARGE_REQUEST,
-            output -> new ShardRequestCodec().encodeRequest(output, unsent.request()),
-            ShardReplyCodec::decodeReply,
+            output ->
+                new ShardRequestCodec()
+                    .encodeRequest(output.writeLong(clock.getLatest()), unsent.request()),
+            this::receiveReply,
             () -> unsent.sent().complete(null))
+        .thenCompose(received -> received)
         .exceptionally(failure -> createFailureReply(SqlException.from(failure)))
         .thenAccept(
             received -> {
               unsent.sent().complete(null);
               reply.complete(received);
             });
+  }
+
+  /** Completes once the newest commit that the reply can reveal is in the past. */
+  private CompletableFuture<ShardReply> receiveReply(ByteBuf payload) {
+    long delayNanos = ReplyWait.readFrom(payload).computeDelayNanos(clock);
+    ShardReply reply = ShardReplyCodec.decodeReply(payload);
+    if (delayNanos == 0) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    clock.recordReplyWait(delayNanos);
+    var elapsed = new CompletableFuture<ShardReply>();
+    connection
+        .getEventLoop()
+        .schedule(() -> elapsed.complete(reply), delayNanos, TimeUnit.NANOSECONDS);
+    return elapsed;
   }
 
   private void reserveWindow(long byteCount, CompletableFuture<ShardReply> reply) {

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy;
 
+import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -40,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 public final class ProxyServer implements AutoCloseable {
   private final Duration drainTimeout;
   private final MetricsServer metrics;
+  private final ClockSampler clockSampler;
   private final EventLoopGroup group;
   private final MetadataStore metadata;
   private final ControlClient controlClient;
@@ -52,7 +54,8 @@ public final class ProxyServer implements AutoCloseable {
     group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
     group.forEach(loop -> BusyPoller.install(loop, config));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
-    var view = new ClusterView(config);
+    clockSampler = ClockSampler.start(config, node.name(), metrics.getRegistry());
+    var view = new ClusterView(clockSampler.getClock(), config);
     FunctionCounter.builder(
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
         .register(metrics.getRegistry());
@@ -101,6 +104,7 @@ public final class ProxyServer implements AutoCloseable {
     rpcServer.close();
     controlClient.close();
     Transport.stopEventLoopGroup(group);
+    clockSampler.close();
     metadata.close();
     metrics.close();
   }

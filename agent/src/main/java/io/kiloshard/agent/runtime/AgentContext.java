@@ -1,5 +1,7 @@
 package io.kiloshard.agent.runtime;
 
+import io.kiloshard.core.clock.AgentClock;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -44,6 +46,8 @@ public final class AgentContext {
   private final ClusterConfig config;
   private final String name;
   private final List<EventLoop> eventLoops;
+  private final ClusterClock clusterClock;
+  private final List<AgentClock> loopClocks;
   private final ControlClient controlClient;
   private final MetadataStore metadataStore;
   private final MeterRegistry meterRegistry;
@@ -61,12 +65,15 @@ public final class AgentContext {
       ClusterConfig config,
       String name,
       List<EventLoop> eventLoops,
+      ClusterClock clusterClock,
       ControlClient controlClient,
       MetadataStore metadataStore,
       MeterRegistry meterRegistry) {
     this.config = config;
     this.name = name;
     this.eventLoops = eventLoops;
+    this.clusterClock = clusterClock;
+    loopClocks = eventLoops.stream().map(_ -> new AgentClock(clusterClock)).toList();
     this.controlClient = controlClient;
     this.metadataStore = metadataStore;
     this.meterRegistry = meterRegistry;
@@ -90,6 +97,15 @@ public final class AgentContext {
   /** Returns the event loop that owns {@code shardId}. */
   public EventLoop getEventLoop(int shardId) {
     return eventLoops.get(LoopAddress.findLoopIndex(shardId, eventLoops.size()));
+  }
+
+  public ClusterClock getClusterClock() {
+    return clusterClock;
+  }
+
+  /** Returns the clock that only {@code loop} may use. */
+  public AgentClock getClock(EventLoop loop) {
+    return loopClocks.get(eventLoops.indexOf(loop));
   }
 
   public ControlMethods getControlMethods() {

@@ -6,9 +6,12 @@ import io.kiloshard.agent.cache.PageSource;
 import io.kiloshard.agent.cache.SharedPageService;
 import io.kiloshard.agent.cache.SubscriberConnection;
 import io.kiloshard.agent.durability.CommitRecorder;
+import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.clock.AgentClock;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.BusyPoller;
@@ -39,7 +42,15 @@ import org.jspecify.annotations.Nullable;
 final class ProxyConnection implements RpcHandler, PageSource {
   private static final ShardReply UNAVAILABLE = new NotExecuted(Reason.UNAVAILABLE);
 
+  @FunctionalInterface
+  private interface ReplySink {
+    /** {@code revealedTimestamp} is that of the newest commit that {@code reply} can show. */
+    void sendReply(ShardReply reply, long revealedTimestamp);
+  }
+
   private final AgentContext agent;
+  private final AgentClock clock;
+  private final OrderedDelays admissions;
   private final EventLoop loop;
   private final PageService pages;
   private final SharedPageService sharedPages;
@@ -62,35 +73,80 @@ final class ProxyConnection implements RpcHandler, PageSource {
     this.agent = agent;
     this.loop = loop;
     this.peer = peer;
+    clock = agent.getClock(loop);
+    admissions = new OrderedDelays(loop);
   }
 
   @Override
   public void handleRequest(byte type, int requestId, ByteBuf payload) {
-    boolean isLarge = type == FrameTypes.LARGE_REQUEST;
-    if (type != FrameTypes.REQUEST && !isLarge) {
-      if (subscriber == null) {
-        subscriber = new SubscriberConnection(publisher, peer);
+    switch (type) {
+      case FrameTypes.PROXY_REQUEST -> receiveProxyRequest(codec, requestId, payload);
+      case FrameTypes.LARGE_REQUEST ->
+          receiveProxyRequest(new ShardRequestCodec(), requestId, payload);
+      case FrameTypes.REQUEST ->
+          startRequest(
+              codec.decodeRequest(payload),
+              ClusterClock.UNKNOWN,
+              (reply, _) ->
+                  peer.sendUnorderedReply(
+                      requestId, output -> ShardReplyCodec.encodeReply(output, reply)));
+      default -> {
+        if (subscriber == null) {
+          subscriber = new SubscriberConnection(publisher, peer);
+        }
+        subscriber.handleRequest(type, requestId, payload);
       }
-      subscriber.handleRequest(type, requestId, payload);
-      return;
     }
-    BusyPoller.reportRequest(this);
-    ShardRequest request = (isLarge ? new ShardRequestCodec() : codec).decodeRequest(payload);
-    Consumer<ShardReply> replySink =
-        reply ->
+  }
+
+  private void receiveProxyRequest(ShardRequestCodec decoder, int requestId, ByteBuf payload) {
+    long proxyTime = payload.readLong();
+    ShardRequest request = decoder.decodeRequest(payload);
+    ReplySink replySink =
+        (reply, revealedTimestamp) ->
             peer.sendUnorderedReply(
-                requestId, output -> ShardReplyCodec.encodeReply(output, reply));
+                requestId,
+                output -> {
+                  clock.computeReplyWait(revealedTimestamp).writeTo(output);
+                  ShardReplyCodec.encodeReply(output, reply);
+                });
+    admissions.runInOrder(
+        clock.computeAdmissionDelayNanos(proxyTime),
+        () -> startRequest(request, proxyTime, replySink));
+  }
+
+  private void startRequest(ShardRequest request, long proxyTime, ReplySink replySink) {
+    BusyPoller.reportRequest(this);
     switch (request) {
       case ShardRequest.ReadPage read when !ownsShards(read.group()) ->
-          replySink.accept(new ShardReply.PageDeclined(BucketSet.EMPTY));
-      case ShardRequest.ReadPage read -> pages.readPage(this, read, replySink);
-      case ShardRequest.ReadSharedPage read -> sharedPages.readPage(this, read.page(), replySink);
+          replySink.sendReply(new ShardReply.PageDeclined(BucketSet.EMPTY), 0);
+      case ShardRequest.ReadPage read ->
+          pages.readPage(
+              this, read, reply -> replySink.sendReply(reply, findNewestTimestamp(read.group())));
+      case ShardRequest.ReadSharedPage read ->
+          sharedPages.readPage(
+              this, read.page(), reply -> replySink.sendReply(reply, clock.getCachedTimestamp()));
       case ShardRequest.Cancel cancel -> {
         sharedPages.cancelReads(this, queryId -> queryId == cancel.queryId());
-        dispatchRequest(cancel, replySink);
+        routeRequest(cancel, proxyTime, replySink);
       }
-      default -> dispatchRequest(request, replySink);
+      default -> routeRequest(request, proxyTime, replySink);
     }
+  }
+
+  private long findNewestTimestamp(ShardGroup group) {
+    long timestamp = clock.getCachedTimestamp();
+    for (var assignment : group.getAssignments()) {
+      ShardExecutor executor = findExecutor(assignment.shardId());
+      if (executor != null) {
+        timestamp = Math.max(timestamp, getClock(executor).getNewestTimestamp(BucketSet.ALL));
+      }
+    }
+    return timestamp;
+  }
+
+  private static ShardClock getClock(ShardExecutor executor) {
+    return executor.getResources().isolation().getClock();
   }
 
   @Override
@@ -102,20 +158,35 @@ final class ProxyConnection implements RpcHandler, PageSource {
 
   @Override
   public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {
+    routeRequest(
+        request,
+        ClusterClock.UNKNOWN,
+        (reply, revealedTimestamp) -> {
+          clock.observeCachedTimestamp(revealedTimestamp);
+          replySink.accept(reply);
+        });
+  }
+
+  private void routeRequest(ShardRequest request, long proxyTime, ReplySink replySink) {
     ShardExecutor executor = findExecutor(request.shardId());
     if (executor == null) {
-      replySink.accept(UNAVAILABLE);
-    } else if (loop.equals(executor.getRuntime().getEventLoop())) {
+      replySink.sendReply(UNAVAILABLE, 0);
+      return;
+    }
+    EventLoop shardLoop = executor.getRuntime().getEventLoop();
+    if (loop.equals(shardLoop)) {
+      clock.admitProxyTime(proxyTime);
       runRequest(executor, request, replySink);
     } else {
       // The peer has another value of agent_event_loops, as during a rolling change.
-      executor
-          .getRuntime()
-          .getEventLoop()
-          .execute(
-              () ->
-                  runRequest(
-                      executor, request, reply -> loop.execute(() -> replySink.accept(reply))));
+      shardLoop.execute(
+          () -> {
+            agent.getClock(shardLoop).admitProxyTime(proxyTime);
+            runRequest(
+                executor,
+                request,
+                (reply, timestamp) -> loop.execute(() -> replySink.sendReply(reply, timestamp)));
+          });
     }
   }
 
@@ -134,26 +205,34 @@ final class ProxyConnection implements RpcHandler, PageSource {
   }
 
   /** Runs on the event loop of {@code executor}. */
-  private void runRequest(
-      ShardExecutor executor, ShardRequest request, Consumer<ShardReply> replySink) {
+  private void runRequest(ShardExecutor executor, ShardRequest request, ReplySink replySink) {
     if (!executor.getRuntime().isOpen()
         || !(executor.admitsRequest(request) || continuesSnapshot(executor, request))) {
-      replySink.accept(UNAVAILABLE);
+      replySink.sendReply(UNAVAILABLE, 0);
       return;
     }
     ShardReply refusal = executor.stallDetector.findRefusal(request);
     if (refusal != null) {
-      replySink.accept(refusal);
+      replySink.sendReply(refusal, 0);
     } else if (!executor.getResources().requests().admitsBulkRequests()
         && ShardConnection.getInputBytes(request) >= ShardConnection.BULK_REQUEST_BYTES) {
-      replySink.accept(
+      replySink.sendReply(
           new ShardReply.Failed(
-              executor.getResources().createOverloadError("has too many large statements")));
+              executor.getResources().createOverloadError("has too many large statements")),
+          0);
     } else {
       executor.handleRequest(
           this,
           request,
-          reply -> sendOnceRecorded(executor.getRuntime(), replySink, request, reply));
+          reply -> {
+            long timestamp =
+                RevealedCommits.findNewestTimestamp(getClock(executor), request, reply);
+            sendOnceRecorded(
+                executor.getRuntime(),
+                sent -> replySink.sendReply(sent, timestamp),
+                request,
+                reply);
+          });
     }
   }
 
@@ -237,6 +316,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
 
   @Override
   public void handleClose() {
+    admissions.discardTasks();
     if (subscriber != null) {
       subscriber.handleClose();
     }

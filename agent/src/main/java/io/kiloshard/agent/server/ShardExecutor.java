@@ -147,7 +147,10 @@ public final class ShardExecutor {
             BatchSizer.start(runtime, metrics),
             pacer,
             CommitObserver.create(runtime, pageCache),
-            new ShardIsolation(new RuntimeIsolationHost(runtime, pool), new ShardClock(() -> 0, 1)),
+            new ShardIsolation(
+                new RuntimeIsolationHost(runtime, pool),
+                new ShardClock(
+                    runtime.getAgent().getClock(runtime.getEventLoop())::getPhysicalTime, 1)),
             new DeferrableTables(),
             new CompletableFuture<>());
     ShardExecutor executor =

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -30,6 +31,7 @@ final class AgentConnection {
   private final EventLoop loop;
   private final LoopAddress address;
   private final RpcSecurity security;
+  private final ClusterClock clock;
   // Bounded by the sessions' requests in flight, and emptied when the connection attempt ends.
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private @Nullable ShardConnection requests;
@@ -41,7 +43,8 @@ final class AgentConnection {
   private boolean hasConnectFailed;
   private long nextAttemptNanos = System.nanoTime();
 
-  AgentConnection(EventLoop loop, LoopAddress address, RpcSecurity security) {
+  AgentConnection(EventLoop loop, LoopAddress address, RpcSecurity security, ClusterClock clock) {
+    this.clock = clock;
     this.loop = loop;
     this.address = address;
     this.security = security;
@@ -133,7 +136,7 @@ final class AgentConnection {
     hasConnectFailed = failure != null;
     connecting = false;
     connection = opened;
-    requests = opened == null ? null : new ShardConnection(opened);
+    requests = opened == null ? null : new ShardConnection(opened, clock);
     load = new AgentLoad(this::sendProbe, this::recordReply);
     recordReply();
     nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.transport;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
@@ -43,6 +44,7 @@ public final class ClusterView {
   /** The shards that some event loop has seen unavailable for longer than a restart takes. */
   final Set<Integer> stoppedShardIds = ConcurrentHashMap.newKeySet();
 
+  final ClusterClock clock;
   final int proxyLoopCount;
   final int outageWaitPercent;
   final LongAdder pageFallbackCount = new LongAdder();
@@ -57,7 +59,8 @@ public final class ClusterView {
   private volatile Catalogs catalogs;
   private volatile Restart restart = new Restart(List.of(), 0);
 
-  public ClusterView(ClusterConfig config) {
+  public ClusterView(ClusterClock clock, ClusterConfig config) {
+    this.clock = clock;
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
     agentLoopCount = config.getInt(Setting.AGENT_EVENT_LOOPS);
     proxyLoopCount = config.getNodes(Role.PROXY).size() * config.getInt(Setting.PROXY_EVENT_LOOPS);

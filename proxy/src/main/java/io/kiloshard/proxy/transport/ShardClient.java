@@ -460,6 +460,7 @@ public final class ShardClient implements ShardTransport {
   }
 
   private AgentConnection getConnection(LoopAddress address) {
-    return connections.computeIfAbsent(address, _ -> new AgentConnection(loop, address, security));
+    return connections.computeIfAbsent(
+        address, _ -> new AgentConnection(loop, address, security, view.clock));
   }
 }

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.routing;
 import static io.kiloshard.core.testing.TestPostgres.HOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -27,6 +28,7 @@ class StatementStateTest {
   void abortedTransactionAfterARejectionRepeatsTheStatement() {
     var view =
         new ClusterView(
+            ClusterClock.createAbsent(),
             ClusterConfig.createLocal(
                 "0123456789abcdef0123456789abcdef",
                 Path.of("."),

@@ -5,6 +5,8 @@ import static io.kiloshard.core.testing.TestPostgres.CLUSTER_SECRET;
 import static io.kiloshard.core.testing.TestPostgres.HOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.clock.ClusterClock;
+import io.kiloshard.core.clock.ReplyWait;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -66,6 +68,7 @@ class ShardClientTest {
         RpcServer standby = startServer(_ -> (_, _, _) -> received.complete(true))) {
       var view =
           new ClusterView(
+              ClusterClock.createAbsent(),
               ClusterConfig.createLocal(
                   CLUSTER_SECRET,
                   Path.of("."),
@@ -98,6 +101,7 @@ class ShardClientTest {
     try (RpcServer agent = startServer(ShardClientTest::createRefusingHandler)) {
       var view =
           new ClusterView(
+              ClusterClock.createAbsent(),
               ClusterConfig.createLocal(
                   CLUSTER_SECRET,
                   Path.of("."),
@@ -124,6 +128,7 @@ class ShardClientTest {
   void pagesOfABusyListingQueueInTheProxy() throws Exception {
     var view =
         new ClusterView(
+            ClusterClock.createAbsent(),
             ClusterConfig.createLocal(
                 CLUSTER_SECRET,
                 Path.of("."),
@@ -182,7 +187,11 @@ class ShardClientTest {
   private static RpcHandler createRefusingHandler(RpcPeer peer) {
     return (_, requestId, _) ->
         peer.sendReply(
-            requestId, output -> ShardReplyCodec.encodeReply(output, AgentConnection.UNREACHABLE));
+            requestId,
+            output -> {
+              ReplyWait.NONE.writeTo(output);
+              ShardReplyCodec.encodeReply(output, AgentConnection.UNREACHABLE);
+            });
   }
 
   private static NodeConfig createAgent(String name, RpcServer server) {

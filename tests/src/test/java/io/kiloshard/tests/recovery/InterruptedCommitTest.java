@@ -4,6 +4,7 @@ import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
@@ -77,7 +78,7 @@ class InterruptedCommitTest {
       client =
           new ShardClient(
               group.next(),
-              new ClusterView(cluster.getConfig()),
+              new ClusterView(ClusterClock.createAbsent(), cluster.getConfig()),
               RpcSecurity.from(cluster.getConfig()));
       client.getView().updateRouting(store.readRoutingTable().orElseThrow());
     }

@@ -1,0 +1,114 @@
+package io.kiloshard.core.clock;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * One process's view of cluster time, in nanoseconds since 2025: an interval from the samples of a
+ * quorum of {@link TimeSource}s. {@code earliest} is a time that a quorum has passed, and {@code
+ * latest} one that a quorum has not. Quorums intersect, so any node's {@code latest} is at least
+ * every {@code earliest} that any node has read before. It does no I/O, and is thread-safe. See
+ * docs/clock.md.
+ */
+public final class ClusterClock {
+  /**
+   * A wider interval counts as no clock. So every timestamp has passed this long after its issue.
+   */
+  public static final long MAX_WIDTH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The value of a bound while the process has no clock. */
+  public static final long UNKNOWN = 0;
+
+  final LongAdder replyWaitCount = new LongAdder();
+  final LongAdder replyWaitNanos = new LongAdder();
+  private final LongSupplier counter;
+  private final List<SourceSamples> sources;
+  private final int quorumSize;
+  private final AtomicLong highestTimestamp = new AtomicLong();
+  private volatile ClockBounds bounds = ClockBounds.NONE;
+
+  /** {@code counter} returns nanoseconds, at a rate within 0.1% of every source's counter. */
+  public ClusterClock(LongSupplier counter, int sourceCount) {
+    this.counter = counter;
+    sources = Stream.generate(SourceSamples::new).limit(sourceCount).toList();
+    // From four sources on, quorums share two, so that one may freeze.
+    quorumSize = sourceCount < 4 ? sourceCount / 2 + 1 : (sourceCount + 3) / 2;
+  }
+
+  /** Returns a clock without sources, which never knows the time. */
+  public static ClusterClock createAbsent() {
+    return new ClusterClock(System::nanoTime, 0);
+  }
+
+  /** Returns a time that has passed, or {@link #UNKNOWN}. */
+  public long getEarliest() {
+    ClockBounds current = bounds;
+    long now = readCounter();
+    return current.isValidAt(now) ? current.getEarliest(now) : UNKNOWN;
+  }
+
+  /** Returns a time that has not passed, or {@link #UNKNOWN}. */
+  public long getLatest() {
+    ClockBounds current = bounds;
+    long now = readCounter();
+    return current.isValidAt(now) ? current.getLatest(now) : UNKNOWN;
+  }
+
+  /** Returns the width of the interval, or -1 without a clock. */
+  public long getWidthNanos() {
+    ClockBounds current = bounds;
+    long now = readCounter();
+    return current.isValidAt(now) ? current.getLatest(now) - current.getEarliest(now) : -1;
+  }
+
+  /** Makes sources that start, or that have started too low, continue above {@code timestamp}. */
+  public void reportTimestamp(long timestamp) {
+    highestTimestamp.accumulateAndGet(timestamp, Math::max);
+  }
+
+  /** Counts a reply that the process holds, for its metrics. */
+  public void recordReplyWait(long nanos) {
+    replyWaitCount.increment();
+    replyWaitNanos.add(nanos);
+  }
+
+  long readCounter() {
+    return counter.getAsLong();
+  }
+
+  /** Returns a time that has passed, even if the sources have forgotten it. */
+  long getFloor() {
+    return Math.max(0, highestTimestamp.get() - MAX_WIDTH_NANOS);
+  }
+
+  /**
+   * Adds the {@code time} that a source has read since the counter value {@code sent}. Returns
+   * false if it contradicts that source's earlier samples.
+   */
+  synchronized boolean addSample(int sourceIndex, long sent, long time) {
+    long now = readCounter();
+    boolean isConsistent = sources.get(sourceIndex).addSample(sent, time, now);
+    List<ClockBounds> usable =
+        sources.stream()
+            .filter(source -> source.isUsableAt(now))
+            .map(SourceSamples::getBounds)
+            .toList();
+    bounds = usable.size() < quorumSize ? ClockBounds.NONE : combineBounds(usable, now);
+    reportTimestamp(getLatest());
+    return isConsistent;
+  }
+
+  private ClockBounds combineBounds(List<ClockBounds> usable, long now) {
+    long[] lower = usable.stream().mapToLong(source -> source.getEarliest(now)).sorted().toArray();
+    long[] upper = usable.stream().mapToLong(source -> source.getLatest(now)).sorted().toArray();
+    return ClockBounds.of(
+        now,
+        lower[lower.length - quorumSize],
+        upper[quorumSize - 1],
+        usable.stream().mapToLong(ClockBounds::validUntil).min().orElseThrow());
+  }
+}
