@@ -13,6 +13,7 @@ import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.core.clock.ClockSampler;
+import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -103,7 +104,11 @@ public final class AgentServer implements AutoCloseable {
   private void installComponents() {
     context
         .getControlMethods()
-        .registerMethod(LoadReport.METHOD, Empty.class, _ -> AgentLoad.reportLoad(context));
+        .registerMethod(LoadReport.METHOD, Empty.class, _ -> AgentLoad.reportLoad(context))
+        .registerMethod(
+            ClockStatus.METHOD,
+            Empty.class,
+            _ -> ClockStatus.of(context.getName(), clockSampler.getClock()));
     shards.registerControlMethods();
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy;
 
 import io.kiloshard.core.clock.ClockSampler;
+import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -10,6 +11,7 @@ import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.id.IdClient;
@@ -74,6 +76,8 @@ public final class ProxyServer implements AutoCloseable {
     ShardClient shardClient = services.values().iterator().next().shardClient();
     controlClient = new ControlClient(security);
     var methods = new ControlMethods();
+    methods.registerMethod(
+        ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
     MembershipService.registerMethods(methods, config, shardClient);
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =

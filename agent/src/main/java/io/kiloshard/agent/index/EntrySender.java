@@ -198,7 +198,9 @@ final class EntrySender {
     if (connection == null
         || connection.isCompletedExceptionally()
         || connection.isDone() && !connection.join().isOpen()) {
-      connection = RpcConnection.connect(loop, address, security).thenApply(ShardConnection::new);
+      connection =
+          RpcConnection.connect(loop, address, security)
+              .thenApply(opened -> new ShardConnection(opened, agent.getClusterClock()));
       connections.put(address, connection);
     }
     return connection;

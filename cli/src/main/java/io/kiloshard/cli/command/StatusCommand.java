@@ -9,6 +9,7 @@ import io.kiloshard.controller.backup.BackupService;
 import io.kiloshard.controller.backup.BackupState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.controller.status.ClusterStatus;
+import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -68,6 +69,14 @@ final class StatusCommand implements Callable<Integer> {
     CompletableFuture<List<WitnessWait>> witnessWaits =
         CompletableFuture.supplyAsync(
             () -> WitnessWaits.callNodes(cluster.getConfig(), WitnessWait.LIST_METHOD));
+    CompletableFuture<List<ClockStatus>> clocks =
+        CompletableFuture.supplyAsync(
+            () ->
+                NodeCalls.collectReplies(
+                    cluster.getConfig(),
+                    Set.of(Role.AGENT, Role.PROXY),
+                    ClockStatus.METHOD,
+                    ClockStatus.class));
     ClusterStatus status = fetchStatus(cluster.getConfig());
     BackupState backup =
         status.shards().isEmpty() ? BackupState.NONE : fetchBackupState(cluster.getConfig());
@@ -77,6 +86,7 @@ final class StatusCommand implements Callable<Integer> {
       root.putPOJO("backup", backup)
           .putPOJO("urls", urls)
           .putPOJO("nodes", nodes.join())
+          .putPOJO("clocks", clocks.join())
           .putPOJO("witness_waits", witnessWaits.join())
           .putPOJO("scattered_statements", scattered.join());
       options
@@ -87,6 +97,7 @@ final class StatusCommand implements Callable<Integer> {
       printClusterStatus(status);
       witnessWaits.join().forEach(wait -> options.getOutput().println(wait.formatMessage()));
       ScatterReport.printStatements(options.getOutput(), scattered.join());
+      printMissingClocks(clocks.join());
       printBackupState(backup);
       urls.forEach(options.getOutput()::println);
     }
@@ -107,6 +118,17 @@ final class StatusCommand implements Callable<Integer> {
   private static BackupState fetchBackupState(ClusterConfig config) throws InterruptedException {
     try (var controller = new ControllerClient(config, Duration.ZERO)) {
       return controller.call(BackupService.STATE_METHOD, new Empty(), BackupState.class);
+    }
+  }
+
+  private void printMissingClocks(List<ClockStatus> clocks) {
+    List<String> nodes =
+        clocks.stream()
+            .filter(clock -> clock.widthMicros() == null)
+            .map(ClockStatus::node)
+            .toList();
+    if (!nodes.isEmpty()) {
+      options.getOutput().println("Without a cluster clock: " + String.join(", ", nodes));
     }
   }
 

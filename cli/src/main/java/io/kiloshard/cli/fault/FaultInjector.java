@@ -38,8 +38,6 @@ public final class FaultInjector implements FaultSource {
   private static final int CONCURRENT_FAULT_COUNT = 2;
   private static final int CONCURRENT_MOVE_COUNT = 2;
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(4);
-  private static final List<Role> STATEFUL_ROLES =
-      List.of(Role.SHARD, Role.ID_SERVER, Role.METADATA);
 
   private final Path configFile;
   private final Set<FaultKind> kinds;
@@ -182,8 +180,7 @@ public final class FaultInjector implements FaultSource {
       RandomGenerator random,
       VerificationReport report)
       throws IOException, InterruptedException {
-    List<Role> eligibleRoles =
-        roles.stream().filter(role -> !kind.losesDisk() || STATEFUL_ROLES.contains(role)).toList();
+    List<Role> eligibleRoles = roles.stream().filter(kind::appliesTo).toList();
     if (eligibleRoles.isEmpty()) {
       return false;
     }
@@ -213,6 +210,7 @@ public final class FaultInjector implements FaultSource {
         case KILL -> faults.killNodes(List.of(node), duration);
         case STOP -> faults.stopNode(node, duration);
         case PAUSE -> faults.pauseNode(node, duration);
+        case CLOCK -> faults.disturbClock(node, duration, random);
         case PARTITION -> NetworkPartition.isolateNode(cluster, node, direction, duration);
         case FULL_DISK -> faults.failFileWrites(node, duration);
         case OLD_DISK, EMPTY_DISK -> replaceDisk(faults, node, kind, duration);
@@ -230,7 +228,10 @@ public final class FaultInjector implements FaultSource {
     }
   }
 
-  /** A lost disk of a shard node overlaps with no other fault of the same shard. */
+  /**
+   * A lost disk of a shard node overlaps with no other fault of the same shard, and one counter
+   * freezes at a time.
+   */
   private synchronized boolean reserveNode(NodeConfig node, FaultKind kind) {
     boolean conflicts =
         faultyNodes.entrySet().stream()
@@ -238,6 +239,7 @@ public final class FaultInjector implements FaultSource {
                 other ->
                     other.getKey().getShardName().equals(node.getShardName())
                         && (kind.losesDisk() || other.getValue().losesDisk()));
+    conflicts |= kind == FaultKind.CLOCK && faultyNodes.containsValue(kind);
     return !conflicts && faultyNodes.putIfAbsent(node, kind) == null;
   }
 

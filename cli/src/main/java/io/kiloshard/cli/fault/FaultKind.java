@@ -1,6 +1,8 @@
 package io.kiloshard.cli.fault;
 
+import io.kiloshard.core.config.Role;
 import java.util.Locale;
+import java.util.Set;
 
 /** The faults and topology changes that {@link FaultInjector} can cause. */
 public enum FaultKind {
@@ -10,6 +12,11 @@ public enum FaultKind {
   STOP,
   /** SIGSTOP to a node's processes, then SIGCONT. */
   PAUSE,
+  /**
+   * A proxy, agent or ID server gets a counter that drifts, and is paused while that counter stands
+   * still, as in a frozen virtual machine.
+   */
+  CLOCK,
   /** TCP packets to a node, from it, or both are dropped. Requires a private network namespace. */
   PARTITION,
   /** Every write of a node to a file fails. */
@@ -34,6 +41,14 @@ public enum FaultKind {
   /** A cluster restart stops all traffic for many seconds, so it is drawn less often. */
   int getWeight() {
     return this == CLUSTER_RESTART ? 1 : 4;
+  }
+
+  boolean appliesTo(Role role) {
+    return switch (this) {
+      case OLD_DISK, EMPTY_DISK -> Set.of(Role.SHARD, Role.ID_SERVER, Role.METADATA).contains(role);
+      case CLOCK -> Set.of(Role.PROXY, Role.AGENT, Role.ID_SERVER).contains(role);
+      default -> true;
+    };
   }
 
   boolean losesDisk() {

@@ -5,6 +5,8 @@ import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.node.Signals;
 import io.kiloshard.controller.ControllerClient;
 import io.kiloshard.controller.status.ClusterStatus;
+import io.kiloshard.core.clock.ClockFaults;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
@@ -14,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Faults of local nodes. A method that injects a fault also ends it. */
 final class NodeFaults {
@@ -54,6 +57,33 @@ final class NodeFaults {
     signalNode("STOP", node);
     try {
       Thread.sleep(duration);
+    } finally {
+      signalNode("CONT", node);
+    }
+  }
+
+  /**
+   * Restarts {@code node} with a counter of its own if it has none, and then freezes it. An ID
+   * server is only paused unless the cluster has enough of them to tolerate that.
+   */
+  void disturbClock(NodeConfig node, Duration duration, RandomGenerator random)
+      throws IOException, InterruptedException {
+    ClockFaults clock = ClockFaults.find(cluster.getConfig(), node.name());
+    if (clock == null) {
+      crashNodes(List.of(node));
+      clock = ClockFaults.open(cluster.getConfig(), node.name());
+      clock.setDriftPpm(random.nextInt(-500, 500));
+      cluster.startNodes(List.of(node));
+      waitUntilReady(List.of(node));
+    }
+    clock.setSampleDelay(Duration.ofNanos(random.nextLong(ClusterClock.MAX_WIDTH_NANOS)));
+    signalNode("STOP", node);
+    try {
+      Thread.sleep(duration);
+      int sourceCount = cluster.getConfig().getNodes(Role.ID_SERVER).size();
+      if (node.role() != Role.ID_SERVER || ClusterClock.toleratesFrozenSource(sourceCount)) {
+        clock.freezeCounter(duration);
+      }
     } finally {
       signalNode("CONT", node);
     }

@@ -35,8 +35,12 @@ public final class ClusterClock {
   public ClusterClock(LongSupplier counter, int sourceCount) {
     this.counter = counter;
     sources = Stream.generate(SourceSamples::new).limit(sourceCount).toList();
-    // From four sources on, quorums share two, so that one may freeze.
-    quorumSize = sourceCount < 4 ? sourceCount / 2 + 1 : (sourceCount + 3) / 2;
+    quorumSize = toleratesFrozenSource(sourceCount) ? (sourceCount + 3) / 2 : sourceCount / 2 + 1;
+  }
+
+  /** From four sources on, any two quorums can share two sources although one source is down. */
+  public static boolean toleratesFrozenSource(int sourceCount) {
+    return sourceCount >= 4;
   }
 
   /** Returns a clock without sources, which never knows the time. */
