@@ -9,11 +9,11 @@ import io.kiloshard.proxy.frontend.ScatteredStatement;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.Objects;
 
 /** The part of {@code status} that names the most expensive scattered statements. */
 final class ScatterReport {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_STATEMENT_COUNT = 5;
   private static final int MAX_PRINTED_CHARACTERS = 160;
 
@@ -21,24 +21,8 @@ final class ScatterReport {
 
   /** Leaves out the proxies that do not answer, which the list of nodes shows. */
   static List<ScatteredStatement> fetchStatements(ClusterConfig config) {
-    try (var client = new ControlClient(RpcSecurity.from(config))) {
-      var replies =
-          config.getNodes(Role.PROXY).stream()
-              .map(
-                  proxy ->
-                      client
-                          .callAsync(
-                              proxy.getRpcAddress(),
-                              ScatteredStatement.LIST_METHOD,
-                              new Empty(),
-                              ScatteredStatement.Listing.class,
-                              TIMEOUT)
-                          .thenApply(ScatteredStatement.Listing::statements)
-                          .exceptionally(_ -> List.of()))
-              .toList();
-      return ScatteredStatement.selectTop(
-          replies.stream().flatMap(reply -> reply.join().stream()), MAX_STATEMENT_COUNT);
-    }
+    return ScatteredStatement.selectTop(
+        NodeCalls.collectReplies(config, Set.of(Role.PROXY), ScatteredStatement.LIST_METHOD, ScatteredStatement.Listing.class).stream().flatMap(listing -> listing.statements().stream()), MAX_STATEMENT_COUNT);
   }
 
   static void printStatements(PrintWriter output, List<ScatteredStatement> statements) {
