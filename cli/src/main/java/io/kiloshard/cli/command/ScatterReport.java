@@ -2,15 +2,11 @@ package io.kiloshard.cli.command;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
-import io.kiloshard.core.rpc.ControlClient;
-import io.kiloshard.core.rpc.Empty;
-import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.proxy.frontend.ScatteredStatement;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.Objects;
+import java.util.Set;
 
 /** The part of {@code status} that names the most expensive scattered statements. */
 final class ScatterReport {
@@ -22,7 +18,14 @@ final class ScatterReport {
   /** Leaves out the proxies that do not answer, which the list of nodes shows. */
   static List<ScatteredStatement> fetchStatements(ClusterConfig config) {
     return ScatteredStatement.selectTop(
-        NodeCalls.collectReplies(config, Set.of(Role.PROXY), ScatteredStatement.LIST_METHOD, ScatteredStatement.Listing.class).stream().flatMap(listing -> listing.statements().stream()), MAX_STATEMENT_COUNT);
+        NodeCalls.collectReplies(
+                config,
+                Set.of(Role.PROXY),
+                ScatteredStatement.LIST_METHOD,
+                ScatteredStatement.Listing.class)
+            .stream()
+            .flatMap(listing -> listing.statements().stream()),
+        MAX_STATEMENT_COUNT);
   }
 
   static void printStatements(PrintWriter output, List<ScatteredStatement> statements) {
