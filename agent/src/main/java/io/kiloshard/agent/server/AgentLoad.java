@@ -6,6 +6,7 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.shard.LoadReport;
 import io.netty.channel.EventLoop;
@@ -42,7 +43,8 @@ public final class AgentLoad {
    */
   public static BatchPacer.Demand measureDemand(AgentContext agent, EventLoop loop) {
     long cutoffNanos =
-        System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(StatementProfile.BATCH_TIMEOUT_MILLIS);
+        Environment.getNanos()
+            - TimeUnit.MILLISECONDS.toNanos(StatementProfile.BATCH_TIMEOUT_MILLIS);
     List<ShardResources> shards =
         listResources(agent).stream()
             .filter(shard -> shard.runtime().getEventLoop().equals(loop))
