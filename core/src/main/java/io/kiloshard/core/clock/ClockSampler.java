@@ -33,6 +33,9 @@ public final class ClockSampler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClockSampler.class);
   private static final long RETRY_MILLIS = 400;
 
+  /** The first sample wakes both threads, so the second has a shorter round trip. */
+  private static final int BURST_SIZE = 2;
+
   /** The reply of a source with another list of sources, whose quorums need not meet this one's. */
   private static final long OTHER_CONFIGURATION = -1;
 
@@ -163,6 +166,7 @@ public final class ClockSampler implements AutoCloseable {
     private final int index;
     private final String name;
     private final ReconnectingConnection connection;
+    private long sampleCount;
 
     Peer(int index, String name, ReconnectingConnection connection) {
       this.index = index;
@@ -185,7 +189,11 @@ public final class ClockSampler implements AutoCloseable {
           .thenAccept(time -> handleReply(sent, time))
           .whenComplete(
               (_, failure) ->
-                  scheduleSample(this, failure == null ? INTERVAL_MILLIS : RETRY_MILLIS));
+                  scheduleSample(this, failure == null ? computeDelayMillis() : RETRY_MILLIS));
+    }
+
+    private long computeDelayMillis() {
+      return ++sampleCount % BURST_SIZE == 0 ? INTERVAL_MILLIS : 0;
     }
 
     private void handleReply(long sent, long time) {
