@@ -8,6 +8,7 @@ time. The [manual](../README.md#manual) describes today's.
 | Entry | Conclusion |
 |---|---|
 | [isolation](isolation.md) | Fences, validation by age, and cuts on logical clocks. Retained snapshots fail at the user's commit rate |
+| [cluster-clock](cluster-clock.md) | Intervals from a quorum of ID servers, which store nothing. One wait rule covers nodes with and without a clock |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
 | [commit-protocol](commit-protocol.md) | The decision is stored on a participant, and the proxy stores nothing |
