@@ -1,5 +1,7 @@
 package io.kiloshard.proxy;
 
+import io.kiloshard.core.clock.ClockSampler;
+import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -9,6 +11,7 @@ import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.id.IdClient;
@@ -40,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 public final class ProxyServer implements AutoCloseable {
   private final Duration drainTimeout;
   private final MetricsServer metrics;
+  private final ClockSampler clockSampler;
   private final EventLoopGroup group;
   private final MetadataStore metadata;
   private final ControlClient controlClient;
@@ -52,7 +56,8 @@ public final class ProxyServer implements AutoCloseable {
     group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
     group.forEach(loop -> BusyPoller.install(loop, config));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
-    var view = new ClusterView(config);
+    clockSampler = ClockSampler.start(config, node.name(), metrics.getRegistry());
+    var view = new ClusterView(clockSampler.getClock(), config);
     FunctionCounter.builder(
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
         .register(metrics.getRegistry());
@@ -71,6 +76,8 @@ public final class ProxyServer implements AutoCloseable {
     ShardClient shardClient = services.values().iterator().next().shardClient();
     controlClient = new ControlClient(security);
     var methods = new ControlMethods();
+    methods.registerMethod(
+        ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
     MembershipService.registerMethods(methods, config, shardClient);
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
@@ -101,6 +108,7 @@ public final class ProxyServer implements AutoCloseable {
     rpcServer.close();
     controlClient.close();
     Transport.stopEventLoopGroup(group);
+    clockSampler.close();
     metadata.close();
     metrics.close();
   }

@@ -24,6 +24,7 @@ import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;
@@ -146,7 +147,10 @@ public final class ShardExecutor {
             BatchSizer.start(runtime, metrics),
             pacer,
             CommitObserver.create(runtime, pageCache),
-            new ShardIsolation(new RuntimeIsolationHost(runtime, pool)),
+            new ShardIsolation(
+                new RuntimeIsolationHost(runtime, pool),
+                new ShardClock(
+                    runtime.getAgent().getClock(runtime.getEventLoop())::getPhysicalTime, 1)),
             new DeferrableTables(),
             new CompletableFuture<>());
     ShardExecutor executor =
@@ -566,8 +570,5 @@ public final class ShardExecutor {
     shard.pool().removeExpired(nowNanos);
     shard.barrier().removeFinished();
     batchQueues.removeFinished();
-    if (shard.commitCounter().isNearlyExhausted()) {
-      shard.runtime().restart("the commit counter needs a new epoch");
-    }
   }
 }

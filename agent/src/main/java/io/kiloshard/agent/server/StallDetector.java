@@ -7,6 +7,7 @@ import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
@@ -74,7 +75,9 @@ final class StallDetector {
   /** Returns the reply that replaces the execution of {@code request}, or null to execute it. */
   @Nullable ShardReply findRefusal(ShardRequest request) {
     Probe current = probe;
-    if (current == null || System.nanoTime() - current.deadlineNanos() < 0 || !isNewWork(request)) {
+    if (current == null
+        || Environment.getNanos() - current.deadlineNanos() < 0
+        || !isNewWork(request)) {
       return null;
     }
     if (!current.commits()) {
@@ -104,7 +107,7 @@ final class StallDetector {
   }
 
   private void checkProgress() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     Probe current = probe;
     if (current != null) {
       // On a saturated host the probe can starve while other backends answer.
@@ -164,7 +167,7 @@ final class StallDetector {
     try {
       runtime.withConnection(
           connection -> Queries.queryValue(connection, Integer.class, "SELECT 1"));
-      probe = new Probe(true, System.nanoTime() + COMMIT_TIMEOUT_NANOS);
+      probe = new Probe(true, Environment.getNanos() + COMMIT_TIMEOUT_NANOS);
       CommitMarker.commitMark(runtime);
     } catch (SQLException | SqlException e) {
       LOG.debug("The probe of {} failed: {}", runtime.getInfo().name(), e.getMessage());

@@ -7,6 +7,7 @@ import io.kiloshard.agent.isolation.Cut;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.IsolationHost;
+import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.transaction.PartTable;
 import io.kiloshard.agent.transaction.TransactionPart;
@@ -66,7 +67,7 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
     this.shardId = shardId;
     this.disk = disk;
     network = simulation.network;
-    isolation = new ShardIsolation(this);
+    isolation = new ShardIsolation(this, new ShardClock(() -> 0, 1));
     parts = new PartTable<>(shardId, this, isolation, requests, MAX_PREPARED_COUNT);
     disk.prepared.forEach(
         (id, name) ->
