@@ -8,6 +8,7 @@ time. The [manual](../README.md#manual) describes today's.
 | Entry | Conclusion |
 |---|---|
 | [isolation](isolation.md) | Fences, validation by age, and cuts on logical clocks. Retained snapshots fail at the user's commit rate |
+| [cluster-clock](cluster-clock.md) | Intervals from a quorum of ID servers, which store nothing. One wait rule covers nodes with and without a clock |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
 | [commit-protocol](commit-protocol.md) | The decision is stored on a participant, and the proxy stores nothing |
@@ -240,7 +241,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Ordinary statements of ORMs were refused](bugs/orm-statements-refused.md)
 - [An outer join lost its unmatched rows](bugs/outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bugs/overload-outlasts-slow-shard.md)
-- [`pg_restore --jobs` omits a global index (open)](bugs/parallel-restore-omits-global-index.md)
+- [`pg_restore --jobs` omitted a global index](bugs/parallel-restore-omits-global-index.md)
 - [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bugs/parse-uses-outdated-types.md)
 - [A busy agent reported too few CPUs](bugs/pinned-agent-reports-few-cpus.md)
 - [A query with several statements reported 25P02 for a valid one](bugs/pipeline-reports-wrong-error.md)
