@@ -33,7 +33,8 @@ class ModuleDependencyTest {
     "sql, core",
     "metadata, core",
     "id, core metadata",
-    "agent, core protocol pgwire metadata",
+    "replication, core pgwire",
+    "agent, core protocol pgwire metadata replication",
     "proxy, core protocol pgwire sql metadata id",
     "controller, core sql metadata",
     "bench, core pgwire",
@@ -55,6 +56,17 @@ class ModuleDependencyTest {
   @Test
   void hasNoPackageCycle() {
     slices().matching("io.kiloshard.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void keepsImporterIndependentOfAgent() {
+    noClasses()
+        .that()
+        .resideInAPackage(formatPackage("cli.importer"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(formatPackage("agent"))
+        .check(CLASSES);
   }
 
   /** The verifier parses the name of an index, which is no statement. */
