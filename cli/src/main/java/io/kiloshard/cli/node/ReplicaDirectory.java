@@ -89,13 +89,7 @@ final class ReplicaDirectory {
     if (request.repair() == Repair.REBUILD || !tryRewind(repaired, source)) {
       DurableFiles.deleteTree(repaired);
       installation.createPrivateDirectory(repaired);
-      runTool(
-          "pg_basebackup",
-          repaired,
-          "--pgdata=" + installation.getProcessPath(repaired) + "/.",
-          "--checkpoint=fast",
-          "--no-manifest",
-          "--dbname=" + source);
+      new StandbyBuilder(config, installation, nodeName, request.primary(), repaired).buildDirectory();
     }
     setParameters(repaired, streamingParameters);
     renameDurably(repaired, directory);

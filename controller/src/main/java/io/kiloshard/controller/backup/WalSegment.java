@@ -33,7 +33,7 @@ public record WalSegment(int timeline, long number, int size) implements Compara
         .formatted(timeline, number / (LOG_SIZE / size), number % (LOG_SIZE / size));
   }
 
-  long getStartLsn() {
+  public long getStartLsn() {
     return number * size;
   }
 

@@ -73,8 +73,11 @@ public final class PostgresInstallation {
 
   /** Atomically writes a file that only the account that runs PostgreSQL can read. */
   public void writePrivateFile(Path file, String content) throws IOException {
-    DurableFiles.writeAtomically(
-        file, content.getBytes(StandardCharsets.UTF_8), IS_ROOT ? lookUpAccount() : null);
+    writePrivateFile(file, content.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public void writePrivateFile(Path file, byte[] content) throws IOException {
+    DurableFiles.writeAtomically(file, content, IS_ROOT ? lookUpAccount() : null);
   }
 
   /** Runs initdb with SCRAM authentication, UTF8 and the C collation, without fsync. */

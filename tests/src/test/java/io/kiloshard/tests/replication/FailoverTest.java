@@ -18,6 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.sql.Connection;
+import io.kiloshard.cli.node.Signals;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -45,6 +49,70 @@ class FailoverTest extends FailoverFixture {
     waitForShard(FIRST, false);
     load.verifyProgress("switchover");
     assertThat(load.errors).isEmpty();
+  }
+
+  @Test
+  void rebuildSucceedsWhileThePrimaryWritesMoreWalThanItRetains() throws Exception {
+    cluster =
+        TestCluster.builder()
+            .withShards(1)
+            .withStandbys(1)
+            .withPostgresParameter("max_slot_wal_keep_size", "48MB")
+            .withPostgresParameter("wal_keep_size", "0")
+            .start();
+    load = new CounterLoad(cluster);
+    waitForShard(FIRST, false);
+    cluster.crashNode(SECOND);
+    waitForShard(FIRST, true);
+    DurableFiles.deleteTree(getDirectory(SECOND));
+    // The copy of this sparse file lasts until the test has found its WAL sender.
+    try (var file = new RandomAccessFile(getDirectory(FIRST).resolve("padding").toFile(), "rw")) {
+      file.setLength(256 << 20);
+    }
+    long repairCount = countRepairs();
+    cluster.startNode(SECOND);
+
+    try (var primary = cluster.openShardConnection(FIRST)) {
+      String findSender = "SELECT pid FROM pg_stat_progress_basebackup WHERE backup_streamed > 0";
+      Sql.executeSql(
+          primary,
+          "SET statement_timeout = '90s'",
+          "DO $$ BEGIN WHILE NOT EXISTS (%s) LOOP PERFORM pg_stat_clear_snapshot(), pg_sleep(0.002); END LOOP; END $$"
+              .formatted(findSender));
+      List<Long> senderPids = List.of(Sql.queryLong(primary, findSender));
+      Signals.sendSignal("STOP", senderPids);
+      try {
+        for (int segmentCount = 0; segmentCount < 30; segmentCount++) {
+          writeWalSegment(primary, Duration.ofMillis(100));
+        }
+        assertThat(Sql.queryLong(primary, "SELECT sum(size) FROM pg_ls_waldir() WHERE name <= pg_walfile_name(pg_current_wal_lsn())"))
+            .isLessThan(100L << 20);
+      } finally {
+        Signals.sendSignal("CONT", senderPids);
+      }
+      waitUntil(
+          "the standby is promotable or is repaired again",
+          () -> {
+            writeWalSegment(primary, Duration.ofMillis(400));
+            return !getShardStatus().get("degraded").asBoolean()
+                || countRepairs() > repairCount + 1;
+          });
+    }
+
+    assertThat(countRepairs()).isEqualTo(repairCount + 1);
+    assertThat(cluster.readLog("_supervisor")).contains("has replayed");
+    cluster.crashNode(FIRST);
+    load.verifyProgress("failover to the rebuilt standby");
+  }
+
+  private long countRepairs() throws IOException {
+    return cluster.readLog("controller-0").lines().filter(line -> line.contains("with repair")).count();
+  }
+
+  /** Ends the current segment, and lets the server remove those that no slot retains. */
+  private static void writeWalSegment(Connection primary, Duration delay) throws Exception {
+    Sql.executeSql(primary, "SELECT pg_switch_wal()", "CHECKPOINT");
+    Thread.sleep(delay);
   }
 
   @Test
