@@ -59,6 +59,8 @@ class FailoverTest extends FailoverFixture {
             .withStandbys(1)
             .withPostgresParameter("max_slot_wal_keep_size", "48MB")
             .withPostgresParameter("wal_keep_size", "0")
+            // The standby streams only after its replay, which this prolongs.
+            .withPostgresParameter("recovery_min_apply_delay", "1s")
             .start();
     load = new CounterLoad(cluster);
     waitForShard(FIRST, false);
