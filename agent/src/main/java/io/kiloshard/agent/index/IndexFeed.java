@@ -6,6 +6,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -151,7 +152,7 @@ public final class IndexFeed {
   /** All shards start within one cycle of slots, so that their entries share statements. */
   private CompletableFuture<Boolean> awaitRoundStart() {
     long nowMillis =
-        System.currentTimeMillis()
+        Environment.getEpochMillis()
             - FeedSlots.computeOffsetMillis(runtime.getShardId(), runtime.getAgent().countShards());
     long intervalNumber = nowMillis / ROUND_INTERVAL_MILLIS + 1;
     var start = new CompletableFuture<Boolean>();
@@ -241,7 +242,7 @@ public final class IndexFeed {
 
   /** Returns false if records remain after {@code timeoutNanos}. */
   private boolean drainOutbox(Outbox outbox, long timeoutNanos) {
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     while (!ownedBuckets.isEmpty()) {
       Map<Integer, Long> generations = sender.getGenerations();
       ShardReply reply = executeLocally(outbox.createReadCall(ownedBuckets), ownedBuckets);
@@ -265,7 +266,7 @@ public final class IndexFeed {
       if (outbox.advancePosition(changes)) {
         break;
       }
-      if (System.nanoTime() - startNanos > timeoutNanos) {
+      if (Environment.getNanos() - startNanos > timeoutNanos) {
         return false;
       }
     }

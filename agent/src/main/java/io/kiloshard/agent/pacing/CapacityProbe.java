@@ -2,6 +2,7 @@ package io.kiloshard.agent.pacing;
 
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.shard.ShardCapacity;
@@ -70,7 +71,7 @@ public final class CapacityProbe {
   }
 
   private void startProbe() {
-    lastProbeNanos = System.nanoTime();
+    lastProbeNanos = Environment.getNanos();
     isRunning = true;
     runtime.startThread(
         "capacity-probe",

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
@@ -157,7 +158,7 @@ record CatalogAccess(ShardGateway gateway) {
                 gateway.executeOnShards(
                     shardIds,
                     new TableDrainStep(
-                            tables, System.currentTimeMillis(), gateway.getDeadlockCount())
+                            tables, Environment.getEpochMillis(), gateway.getDeadlockCount())
                         .createCall()));
   }
 

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.frontend;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.proxy.routing.StatementStatistics;
 import io.kiloshard.proxy.session.Session;
@@ -10,7 +11,6 @@ import io.kiloshard.sql.analysis.IndexAdvisor;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Parser;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ final class ScatterProfiler {
     // A cached page covers every shard with one request.
     double shardSeconds =
         durationNanos / 1e9 * Math.min(statistics.getShardCount(), statistics.getRequestCount());
-    if (ThreadLocalRandom.current().nextDouble(SAMPLE_SHARD_SECONDS) < shardSeconds) {
+    if (Environment.getRandom().nextDouble(SAMPLE_SHARD_SECONDS) < shardSeconds) {
       var sample =
           new ScatteredStatement(
               LiteralMask.maskLiterals(sql),

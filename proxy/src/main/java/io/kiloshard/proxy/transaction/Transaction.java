@@ -2,6 +2,7 @@ package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKeyLocality;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -31,7 +32,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ public final class Transaction {
   private final ShardClient client;
   private final long sessionId;
   private final TransactionId id =
-      new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
+      new TransactionId(Environment.getEpochMillis(), Environment.getRandom().nextLong());
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<InitialCall> initialCalls = new ArrayList<>(0);
