@@ -27,7 +27,7 @@ A single-user server would be simpler to run, but has no checkpointer, so it nei
 
 `FailoverTest.rebuildSucceedsWhileThePrimaryWritesMoreWalThanItRetains` pauses the copy while the primary writes 2.5 times the limit.
 Its first version did not lose WAL without the replay rounds and the slot's handover, because a small standby streams before the next checkpoint.
-`recovery_min_apply_delay` now represents the replay time.
+`recovery_min_apply_delay` did not help either, because it applies only once the standby answers, and the controller then creates the slot again. The test now pauses the starting standby.
 
 ## Not covered
 

@@ -1,6 +1,6 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.controller.backup.WalSegment;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.sql.Connection;
+import java.nio.file.Files;
 import io.kiloshard.cli.node.Signals;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -59,8 +60,6 @@ class FailoverTest extends FailoverFixture {
             .withStandbys(1)
             .withPostgresParameter("max_slot_wal_keep_size", "48MB")
             .withPostgresParameter("wal_keep_size", "0")
-            // The standby streams only after its replay, which this prolongs.
-            .withPostgresParameter("recovery_min_apply_delay", "1s")
             .start();
     load = new CounterLoad(cluster);
     waitForShard(FIRST, false);
@@ -85,22 +84,23 @@ class FailoverTest extends FailoverFixture {
       Signals.sendSignal("STOP", senderPids);
       try {
         for (int segmentCount = 0; segmentCount < 30; segmentCount++) {
-          writeWalSegment(primary, Duration.ofMillis(100));
+          writeWalSegment(primary);
         }
         assertThat(Sql.queryLong(primary, "SELECT sum(size) FROM pg_ls_waldir() WHERE name <= pg_walfile_name(pg_current_wal_lsn())"))
             .isLessThan(100L << 20);
       } finally {
         Signals.sendSignal("CONT", senderPids);
       }
-      waitUntil(
-          "the standby is promotable or is repaired again",
-          () -> {
-            writeWalSegment(primary, Duration.ofMillis(400));
-            return !getShardStatus().get("degraded").asBoolean()
-                || countRepairs() > repairCount + 1;
-          });
+      waitUntil("the copy has ended", () -> Files.exists(getDirectory(SECOND)));
+      // This represents the replay, during which the standby neither streams nor answers.
+      cluster.pauseNode(SECOND);
+      for (int segmentCount = 0; segmentCount < 4; segmentCount++) {
+        writeWalSegment(primary);
+      }
+      cluster.resumeNode(SECOND);
     }
 
+    waitForShard(FIRST, false);
     assertThat(countRepairs()).isEqualTo(repairCount + 1);
     assertThat(cluster.readLog("_supervisor")).contains("has replayed");
     cluster.crashNode(FIRST);
@@ -112,9 +112,9 @@ class FailoverTest extends FailoverFixture {
   }
 
   /** Ends the current segment, and lets the server remove those that no slot retains. */
-  private static void writeWalSegment(Connection primary, Duration delay) throws Exception {
+  private static void writeWalSegment(Connection primary) throws Exception {
     Sql.executeSql(primary, "SELECT pg_switch_wal()", "CHECKPOINT");
-    Thread.sleep(delay);
+    Thread.sleep(100);
   }
 
   @Test
