@@ -57,6 +57,13 @@ import org.jspecify.annotations.Nullable;
  * and takes the claim over if there is none. See journal/global-unique-keys.md. Immutable.
  */
 public final class ClaimStore {
+  /**
+   * Excludes the rows {@code t} whose xmin seems to follow the statement's snapshot. A frozen row
+   * keeps its xmin, and {@code age} is a signed 32-bit difference, so it does after 2^31 IDs.
+   */
+  static final String HAS_COMPARABLE_XMIN =
+      "pg_catalog.age(t.xmin) >= (SELECT pg_catalog.age(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.xid))";
+
   public static final String SHARD_KEY = "digest";
 
   static final String INPUT =
@@ -169,12 +176,12 @@ public final class ClaimStore {
             Access.READ,
             table.name(),
             """
-            %s AND %s = k.shard_key AND t.xmax::pg_catalog.text <> $2 AND pg_catalog.age(t.xmin) <= ANY (
+            %s AND %s = k.shard_key AND %s AND t.xmax::pg_catalog.text <> $2 AND pg_catalog.age(t.xmin) <= ANY (
               SELECT pg_catalog.age(pg_catalog.pg_snapshot_xmax($3::pg_catalog.text::pg_catalog.pg_snapshot)::pg_catalog.xid)
               UNION ALL
               SELECT pg_catalog.age(x::pg_catalog.xid) FROM pg_catalog.pg_snapshot_xip($3::pg_catalog.text::pg_catalog.pg_snapshot) x
                WHERE pg_catalog.pg_xact_status(x) = 'committed') OFFSET 0)"""
-                .formatted(search, KeySql.formatShardKey(table, "t")),
+                .formatted(search, KeySql.formatShardKey(table, "t"), HAS_COMPARABLE_XMIN),
             3);
     insertPendingClaim =
         createStatement(

@@ -106,10 +106,10 @@ public final class ConcurrentClaimFill {
                     : CompletableFuture.allOf());
   }
 
-  /** A frozen row's ID can have wrapped around, which only claims that row again. */
+  /** A frozen row whose ID has wrapped around into that range is only claimed again. */
   private static String formatChangeCondition(ShardResult horizon) {
-    return "pg_catalog.age(t.xmin) <= (SELECT pg_catalog.age('%s'::pg_catalog.xid))"
-        .formatted(Claim.decodeText(horizon.result().rows().decodeRows().getFirst()[0]));
+    return "%s AND pg_catalog.age(t.xmin) <= (SELECT pg_catalog.age('%s'::pg_catalog.xid))"
+        .formatted(ClaimStore.HAS_COMPARABLE_XMIN, Claim.decodeText(horizon.result().rows().decodeRows().getFirst()[0]));
   }
 
   private CompletableFuture<Void> visitRows(
