@@ -17,9 +17,9 @@ users: # Each needs a password.
 settings:
   proxy_event_loops: 4
 
+# Memory, WAL and vacuum limits are computed from each host. Entries here override them.
 postgresql:
-  shared_buffers: 16GB
-  max_wal_size: 32GB
+  shared_buffers: 16GB # of 64 GB; the default divides that between the primary and the standby
 
 nodes:
   - {name: metadata-0, role: metadata, host: control0.example.com}

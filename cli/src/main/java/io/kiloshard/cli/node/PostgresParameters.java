@@ -4,6 +4,10 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.config.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import io.kiloshard.core.config.Role;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -11,14 +15,12 @@ import java.util.stream.Collectors;
 
 /** Computes the postgresql.conf and pg_hba.conf of a shard node. */
 final class PostgresParameters {
-  static final String MAX_SLOT_WAL_SIZE = "8GB";
-
   private static final String HEADER =
       "# Generated at every start. Set overrides in the cluster configuration.\n";
 
   private PostgresParameters() {}
 
-  static String formatConfiguration(ClusterConfig config, NodeConfig node, HostResources host) {
+  static String formatConfiguration(ClusterConfig config, NodeConfig node, HostResources host) throws IOException {
     Map<String, Object> parameters = new TreeMap<>(SessionParameters.selectUniformDefaults(config));
     parameters.put("cluster_name", node.name());
     parameters.put("listen_addresses", node.getListenHost());
@@ -35,8 +37,6 @@ final class PostgresParameters {
     parameters.put("wal_level", "logical");
     parameters.put("max_wal_senders", 16);
     parameters.put("max_replication_slots", 16);
-    // The slot of a stalled move must not fill the disk.
-    parameters.put("max_slot_wal_keep_size", MAX_SLOT_WAL_SIZE);
 
     if (config.isReplicated(node)) {
       // pg_rewind needs both: hint bits in the WAL, and the WAL since the last common checkpoint.
@@ -50,16 +50,21 @@ final class PostgresParameters {
     parameters.put("log_min_error_statement", "panic");
     parameters.put("log_parameter_max_length", 0);
 
-    int shardCount = config.countColocatedNodes(node);
-    parameters.put(
-        "shared_buffers", Math.clamp(host.memoryMegabytes() / 4 / shardCount, 16, 2048) + "MB");
-    parameters.put("max_wal_size", Math.clamp(16_384 / shardCount, 64, 2048) + "MB");
+    parameters.putAll(
+        new PostgresSizing(
+                host,
+                Files.getFileStore(Path.of(config.dataDirectory())).getTotalSpace() >> 20,
+                config.countColocatedNodes(node),
+                config.getNodes(Role.PROXY).stream().noneMatch(proxy -> proxy.host().equals(node.host())))
+            .computeParameters());
     parameters.put("min_wal_size", "32MB");
     // Shards start together and fill at the same rate, so equal periods would make all of them
     // analyze and checkpoint at once. See journal/tail-latency.md.
     double jitter = new SplittableRandom(node.name().hashCode()).nextDouble(0.6, 1.4);
     parameters.put("checkpoint_timeout", Math.round(900 * jitter) + "s");
     parameters.put("autovacuum_naptime", Math.round(60 * jitter) + "s");
+    // Twice the default on average, since a busy shard uses that many IDs in a day.
+    parameters.put("autovacuum_freeze_max_age", Math.round(400_000_000 * jitter));
     // The agent sizes its batches from the block read time.
     parameters.put("track_io_timing", "on");
     // Compilation takes longer than a typical statement.
