@@ -20,7 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the speed and the disk space of one shard. See journal/placement-by-load.md. */
+/** Measures the speed, disk space and ID ages of one shard. See journal/placement-by-load.md. */
 public final class CapacityProbe {
   /** An agent probes one of its shards in each interval, whatever their number. */
   private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -31,13 +31,14 @@ public final class CapacityProbe {
   private static final String PROBE_SQL =
       """
       SELECT (extract(epoch FROM max(time) - min(time)) * 1e6)::int4,
-             pg_database_size(current_database()), current_setting('data_directory')
+             pg_database_size(current_database()), current_setting('data_directory'),
+             (SELECT max(age(datfrozenxid)) FROM pg_database), (SELECT max(mxid_age(datminmxid)) FROM pg_database)
         FROM (SELECT generate_series(1, 20000), clock_timestamp() AS time) samples
       """;
 
   private final ShardRuntime runtime;
   private volatile ShardCapacity capacity =
-      new ShardCapacity(LoopPinner.CPU_COUNT, List.of(), 0, null);
+      new ShardCapacity(LoopPinner.CPU_COUNT, List.of(), 0, null, 0, 0);
   private volatile boolean isRunning;
   private long lastProbeNanos = Long.MIN_VALUE;
 
@@ -53,6 +54,9 @@ public final class CapacityProbe {
           runtime.putService(CapacityProbe.class, probe);
           // The plan for a new shard follows at once, and needs its free space.
           probe.capacity = runtime.withConnection(probe::measureCapacity);
+          var metrics = new ShardMetrics(runtime);
+          metrics.addGauge("xid.age", () -> probe.capacity.xidAge());
+          metrics.addGauge("multixact.age", () -> probe.capacity.multixactAge());
         });
     return new PeriodicTask(INTERVAL, () -> probeNextShard(agent)).startThread("capacity-probe");
   }
@@ -96,7 +100,7 @@ public final class CapacityProbe {
           capacity.cpuCount(),
           List.copyOf(samples.subList(Math.max(0, samples.size() - SAMPLE_COUNT), samples.size())),
           row.getLong(2),
-          measureVolume(Path.of(row.getString(3))));
+          measureVolume(Path.of(row.getString(3))), row.getInt(4), row.getInt(5));
     }
   }
 

@@ -2,6 +2,7 @@ package io.kiloshard.agent.recovery;
 
 import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.runtime.TransactionControl.AdvisoryWait;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 /**
  * Ends deadlocks that span shards or include a wait for a pooled backend. Each shard samples its
  * own waits. An agent that has waits gathers all samples, and aborts the victims that wait on its
- * shards.
+ * shards. A sample also cancels the autovacuums for which a statement waits.
  */
 final class DeadlockDetector {
   static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
@@ -63,6 +64,12 @@ final class DeadlockDetector {
   private static final String QUERY_ADVISORY_HOLDERS =
       "SELECT pid, %s FROM pg_locks WHERE locktype = 'advisory' AND granted"
           .formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
+
+  /** PostgreSQL does this after a second, and never for an anti-wraparound autovacuum. */
+  private static final String CANCEL_BLOCKING_VACUUMS =
+      """
+      SELECT pg_cancel_backend(pid) FROM kiloshard.list_vacuums()
+       WHERE is_cancellable AND EXISTS (SELECT FROM unnest(?) AS waiter WHERE pid = ANY (pg_blocking_pids(waiter)))""";
 
   record WaitList(List<Wait> waits) {}
 
@@ -110,6 +117,11 @@ final class DeadlockDetector {
             shard.withConnection(
                 connection ->
                     queryLockWaits(connection, shard.getShardId(), slowPids, usesByPid, uses)));
+      }
+      if (!slowPids.isEmpty()) {
+        int[] pids = slowPids.stream().mapToInt(Integer::intValue).toArray();
+        shard.withConnection(
+            connection -> Queries.queryColumn(connection, Boolean.class, CANCEL_BLOCKING_VACUUMS, pids));
       }
       waits.addAll(listQueuedWaits(uses, waits));
       if (!uses.isEmpty()) {

@@ -53,13 +53,14 @@ public record ClusterStatus(
    * @param statementsPerSecond those on single buckets, over about the last minute
    * @param relativeLoad the statements for the capacity
    * @param freeBytes null unless the agent can see the server's volume
+   * @param xidAge the transaction IDs since the server's oldest unfrozen one
    */
   public record Load(
       double statementsPerSecond,
       double capacity,
       double relativeLoad,
       long dataBytes,
-      @Nullable Long freeBytes) {}
+      @Nullable Long freeBytes, int xidAge, int multixactAge) {}
 
   /** One running attempt to move buckets. */
   public record Move(

@@ -114,8 +114,8 @@ class PlacementPlannerTest {
     ClusterLoad load =
         createUniformLoad(
             List.of(
-                new ShardCapacity(8, List.of(2, 2, 2, 2, 2, 2, 2, 9, 9, 9), 0, null),
-                new ShardCapacity(8, List.of(2, 2, 2, 2, 9, 9, 9, 9, 9, 9), 0, null)));
+                new ShardCapacity(8, List.of(2, 2, 2, 2, 2, 2, 2, 9, 9, 9), 0, null, 0, 0),
+                new ShardCapacity(8, List.of(2, 2, 2, 2, 9, 9, 9, 9, 9, 9), 0, null, 0, 0)));
 
     assertThat(load.computeCapacities(createTable(2, 0)).values()).containsExactly(1.0, 1.0);
   }
@@ -207,7 +207,7 @@ class PlacementPlannerTest {
         8,
         Collections.nCopies(15, probeMicros),
         freeGigabytes == 0 ? 512 * GIGABYTE : 0,
-        new ShardCapacity.Volume("volume-" + freeGigabytes, freeGigabytes * GIGABYTE));
+        new ShardCapacity.Volume("volume-" + freeGigabytes, freeGigabytes * GIGABYTE), 0, 0);
   }
 
   private static Placement planRebalance(RoutingTable table, ClusterLoad load) {

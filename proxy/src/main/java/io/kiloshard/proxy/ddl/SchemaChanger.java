@@ -46,6 +46,7 @@ final class SchemaChanger {
   private final Catalog catalog;
   private final ForeignRows foreignRows;
   private final Set<TableName> verifiedIdTables = new HashSet<>();
+  private LockBlockers blockers;
 
   /** Creates a changer for a transaction that has locked {@code catalog}. */
   SchemaChanger(CatalogAccess access, QueryContext context, Catalog catalog) {
@@ -64,6 +65,7 @@ final class SchemaChanger {
     this.searchPath = searchPath;
     this.catalog = catalog;
     foreignRows = new ForeignRows(access, catalog);
+    blockers = new LockBlockers(access, List.of());
   }
 
   /**
@@ -221,12 +223,13 @@ final class SchemaChanger {
             name ->
                 findIndexedTable(catalog, name, searchPath)
                     .ifPresent(table -> tables.add(table.name())));
-    for (TableName name : List.copyOf(tables)) {
+    blockers = new LockBlockers(access, List.copyOf(tables));
+    for (TableName name : blockers.tables()) {
       catalog
           .findTable(name)
           .ifPresent(table -> table.globalUniqueKeys().forEach(key -> tables.add(key.claims())));
     }
-    return access.drainTables(catalog.shardIds(), List.copyOf(tables));
+    return blockers.waitForVacuums(catalog.shardIds(), change).thenCompose(_ -> access.drainTables(catalog.shardIds(), List.copyOf(tables)));
   }
 
   /** Returns the table of the index with the possibly qualified {@code indexName}. */
@@ -385,6 +388,6 @@ final class SchemaChanger {
 
   private CompletableFuture<List<Result>> executeOnMembers(String sql) {
     return Futures.mapConcurrently(
-        catalog.shardIds(), shardId -> foreignRows.executeChange(shardId, sql));
+        catalog.shardIds(), shardId -> foreignRows.executeChange(shardId, sql).exceptionallyCompose(failure -> blockers.describeFailure(shardId, failure)));
   }
 }
