@@ -100,7 +100,9 @@ public final class CapacityProbe {
           capacity.cpuCount(),
           List.copyOf(samples.subList(Math.max(0, samples.size() - SAMPLE_COUNT), samples.size())),
           row.getLong(2),
-          measureVolume(Path.of(row.getString(3))), row.getInt(4), row.getInt(5));
+          measureVolume(Path.of(row.getString(3))),
+          row.getInt(4),
+          row.getInt(5));
     }
   }
 

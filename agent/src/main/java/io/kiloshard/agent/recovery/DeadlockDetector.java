@@ -2,13 +2,13 @@ package io.kiloshard.agent.recovery;
 
 import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.runtime.TransactionControl.AdvisoryWait;
 import io.kiloshard.agent.runtime.TransactionControl.BackendUse;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.TransactionId;
@@ -121,7 +121,8 @@ final class DeadlockDetector {
       if (!slowPids.isEmpty()) {
         int[] pids = slowPids.stream().mapToInt(Integer::intValue).toArray();
         shard.withConnection(
-            connection -> Queries.queryColumn(connection, Boolean.class, CANCEL_BLOCKING_VACUUMS, pids));
+            connection ->
+                Queries.queryColumn(connection, Boolean.class, CANCEL_BLOCKING_VACUUMS, pids));
       }
       waits.addAll(listQueuedWaits(uses, waits));
       if (!uses.isEmpty()) {

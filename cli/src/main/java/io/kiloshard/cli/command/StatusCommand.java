@@ -196,7 +196,8 @@ final class StatusCommand implements Callable<Integer> {
             "CAPACITY",
             "LOAD",
             "DATA MB",
-            "FREE MB", "XID AGE",
+            "FREE MB",
+            "XID AGE",
             "LAST MOVE ERROR"),
         status.shards(),
         shard ->
@@ -211,7 +212,8 @@ final class StatusCommand implements Callable<Integer> {
                 "%.2f".formatted(shard.load().capacity()),
                 "%.2f".formatted(shard.load().relativeLoad()),
                 shard.load().dataBytes() >> 20,
-                shard.load().freeBytes() == null ? "-" : shard.load().freeBytes() >> 20, shard.load().xidAge(),
+                shard.load().freeBytes() == null ? "-" : shard.load().freeBytes() >> 20,
+                shard.load().xidAge(),
                 Objects.toString(shard.lastMoveError(), "-")));
     TextTable.printTable(
         output,

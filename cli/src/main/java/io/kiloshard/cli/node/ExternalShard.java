@@ -110,7 +110,9 @@ public final class ExternalShard {
       }
     }
     statement.execute(
-        "ALTER SYSTEM SET max_slot_wal_keep_size = '" + PostgresSizing.MIN_SLOT_WAL_MEGABYTES + "MB'");
+        "ALTER SYSTEM SET max_slot_wal_keep_size = '"
+            + PostgresSizing.MIN_SLOT_WAL_MEGABYTES
+            + "MB'");
     statement.execute("SELECT pg_reload_conf()");
   }
 

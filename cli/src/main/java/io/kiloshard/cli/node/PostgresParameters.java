@@ -2,12 +2,12 @@ package io.kiloshard.cli.node;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import io.kiloshard.core.config.Role;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -20,7 +20,8 @@ final class PostgresParameters {
 
   private PostgresParameters() {}
 
-  static String formatConfiguration(ClusterConfig config, NodeConfig node, HostResources host) throws IOException {
+  static String formatConfiguration(ClusterConfig config, NodeConfig node, HostResources host)
+      throws IOException {
     Map<String, Object> parameters = new TreeMap<>(SessionParameters.selectUniformDefaults(config));
     parameters.put("cluster_name", node.name());
     parameters.put("listen_addresses", node.getListenHost());
@@ -55,7 +56,8 @@ final class PostgresParameters {
                 host,
                 Files.getFileStore(Path.of(config.dataDirectory())).getTotalSpace() >> 20,
                 config.countColocatedNodes(node),
-                config.getNodes(Role.PROXY).stream().noneMatch(proxy -> proxy.host().equals(node.host())))
+                config.getNodes(Role.PROXY).stream()
+                    .noneMatch(proxy -> proxy.host().equals(node.host())))
             .computeParameters());
     parameters.put("min_wal_size", "32MB");
     // Shards start together and fill at the same rate, so equal periods would make all of them

@@ -9,7 +9,8 @@ import java.util.Map;
  * @param isDedicated false if the host also runs a proxy, as a local cluster's does. It then runs
  *     clients and other programs too, and its volume is not the shards' own
  */
-record PostgresSizing(HostResources host, long volumeMegabytes, int nodeCount, boolean isDedicated) {
+record PostgresSizing(
+    HostResources host, long volumeMegabytes, int nodeCount, boolean isDedicated) {
   /** The WAL that a replication slot may retain on the smallest host. */
   static final long MIN_SLOT_WAL_MEGABYTES = 8192;
 

@@ -89,7 +89,8 @@ final class ReplicaDirectory {
     if (request.repair() == Repair.REBUILD || !tryRewind(repaired, source)) {
       DurableFiles.deleteTree(repaired);
       installation.createPrivateDirectory(repaired);
-      new StandbyBuilder(config, installation, nodeName, request.primary(), repaired).buildDirectory();
+      new StandbyBuilder(config, installation, nodeName, request.primary(), repaired)
+          .buildDirectory();
     }
     setParameters(repaired, streamingParameters);
     renameDurably(repaired, directory);

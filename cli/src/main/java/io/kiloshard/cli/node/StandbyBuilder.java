@@ -1,8 +1,9 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.agent.runtime.KeepAliveSocketFactory;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.Address;
@@ -13,7 +14,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
-import io.kiloshard.agent.runtime.KeepAliveSocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,9 @@ import org.slf4j.LoggerFactory;
 final class StandbyBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyBuilder.class);
 
-  /** Half of the primary's limit in bytes. While a standby replays that, the primary writes less. */
+  /**
+   * Half of the primary's limit in bytes. While a standby replays that, the primary writes less.
+   */
   private static final String SELECT_MAX_BACKLOG =
       """
       SELECT CASE setting WHEN '-1' THEN 1::bigint << 62 ELSE setting::bigint << 19 END
@@ -57,7 +59,9 @@ final class StandbyBuilder {
     try (Connection connection = openConnection();
         var spool =
             new WalSpool(
-                connection, installation, directory.resolveSibling(directory.getFileName() + ".wal"))) {
+                connection,
+                installation,
+                directory.resolveSibling(directory.getFileName() + ".wal"))) {
       long replayStartLsn = spool.getEndLsn();
       copyFiles();
       spool.waitForLsn(switchSegment());
@@ -104,7 +108,9 @@ final class StandbyBuilder {
       Queries.execute(connection, "CHECKPOINT");
       redoLsn =
           Queries.queryValue(
-              connection, Long.class, "SELECT (redo_lsn - '0/0')::bigint FROM pg_control_checkpoint()");
+              connection,
+              Long.class,
+              "SELECT (redo_lsn - '0/0')::bigint FROM pg_control_checkpoint()");
       targetLsn =
           Queries.queryValue(
               connection, String.class, "SELECT checkpoint_lsn::text FROM pg_control_checkpoint()");

@@ -1,9 +1,9 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.controller.backup.WalSegment;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.postgres.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +41,8 @@ final class WalSpool implements AutoCloseable {
     this.directory = directory;
     DurableFiles.deleteTree(directory);
     installation.createPrivateDirectory(directory);
-    slotName = Queries.queryValue(connection, String.class, "SELECT 'rebuild_' || pg_backend_pid()");
+    slotName =
+        Queries.queryValue(connection, String.class, "SELECT 'rebuild_' || pg_backend_pid()");
     nextSegment =
         WalSegment.parseName(
             Queries.queryValue(
@@ -80,7 +81,8 @@ final class WalSpool implements AutoCloseable {
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         if (!file.getFileName().toString().startsWith(".")) {
-          Files.move(file, walDirectory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+          Files.move(
+              file, walDirectory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
         }
       }
     }
@@ -93,7 +95,8 @@ final class WalSpool implements AutoCloseable {
     try {
       copier.get();
     } catch (ExecutionException e) {
-      throw new IOException("cannot copy the WAL segment " + nextSegment.formatName(), e.getCause());
+      throw new IOException(
+          "cannot copy the WAL segment " + nextSegment.formatName(), e.getCause());
     }
   }
 

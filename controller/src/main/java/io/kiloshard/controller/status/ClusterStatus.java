@@ -60,7 +60,9 @@ public record ClusterStatus(
       double capacity,
       double relativeLoad,
       long dataBytes,
-      @Nullable Long freeBytes, int xidAge, int multixactAge) {}
+      @Nullable Long freeBytes,
+      int xidAge,
+      int multixactAge) {}
 
   /** One running attempt to move buckets. */
   public record Move(

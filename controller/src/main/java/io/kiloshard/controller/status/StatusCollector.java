@@ -103,7 +103,9 @@ public final class StatusCollector {
                       report == null ? 0 : report.dataBytes(),
                       report == null || report.volume() == null
                           ? null
-                          : report.volume().freeBytes(), report == null ? 0 : report.xidAge(), report == null ? 0 : report.multixactAge()));
+                          : report.volume().freeBytes(),
+                      report == null ? 0 : report.xidAge(),
+                      report == null ? 0 : report.multixactAge()));
             });
     return loads;
   }

@@ -207,7 +207,9 @@ class PlacementPlannerTest {
         8,
         Collections.nCopies(15, probeMicros),
         freeGigabytes == 0 ? 512 * GIGABYTE : 0,
-        new ShardCapacity.Volume("volume-" + freeGigabytes, freeGigabytes * GIGABYTE), 0, 0);
+        new ShardCapacity.Volume("volume-" + freeGigabytes, freeGigabytes * GIGABYTE),
+        0,
+        0);
   }
 
   private static Placement planRebalance(RoutingTable table, ClusterLoad load) {

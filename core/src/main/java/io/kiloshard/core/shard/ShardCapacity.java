@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param multixactAge the same for multixact IDs
  */
 public record ShardCapacity(
-    int cpuCount, List<Integer> probeMicros, long dataBytes, @Nullable Volume volume, int xidAge, int multixactAge) {
+    int cpuCount,
+    List<Integer> probeMicros,
+    long dataBytes,
+    @Nullable Volume volume,
+    int xidAge,
+    int multixactAge) {
   /** A file system. Its name is unique on its host. */
   public record Volume(String name, long freeBytes) {}
 }

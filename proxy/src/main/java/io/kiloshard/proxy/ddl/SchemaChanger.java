@@ -229,7 +229,9 @@ final class SchemaChanger {
           .findTable(name)
           .ifPresent(table -> table.globalUniqueKeys().forEach(key -> tables.add(key.claims())));
     }
-    return blockers.waitForVacuums(catalog.shardIds(), change).thenCompose(_ -> access.drainTables(catalog.shardIds(), List.copyOf(tables)));
+    return blockers
+        .waitForVacuums(catalog.shardIds(), change)
+        .thenCompose(_ -> access.drainTables(catalog.shardIds(), List.copyOf(tables)));
   }
 
   /** Returns the table of the index with the possibly qualified {@code indexName}. */
@@ -388,6 +390,10 @@ final class SchemaChanger {
 
   private CompletableFuture<List<Result>> executeOnMembers(String sql) {
     return Futures.mapConcurrently(
-        catalog.shardIds(), shardId -> foreignRows.executeChange(shardId, sql).exceptionallyCompose(failure -> blockers.describeFailure(shardId, failure)));
+        catalog.shardIds(),
+        shardId ->
+            foreignRows
+                .executeChange(shardId, sql)
+                .exceptionallyCompose(failure -> blockers.describeFailure(shardId, failure)));
   }
 }

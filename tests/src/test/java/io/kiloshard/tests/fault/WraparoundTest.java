@@ -99,7 +99,8 @@ class WraparoundTest {
         executeSql(first, "BEGIN", lock);
         executeSql(second, "BEGIN", lock);
         executeSql(first, "COMMIT");
-        assertSqlState("55P03", writer, "SELECT FROM items WHERE id = " + id + " FOR UPDATE NOWAIT");
+        assertSqlState(
+            "55P03", writer, "SELECT FROM items WHERE id = " + id + " FOR UPDATE NOWAIT");
         executeSql(second, "UPDATE items SET stock = stock + 1 WHERE id = " + id, "COMMIT");
       }
       assertThat(queryLong(writer, "SELECT sum(stock) FROM items")).isEqualTo(120);
@@ -107,7 +108,8 @@ class WraparoundTest {
     for (String name : SHARD_NAMES) {
       try (Connection shard = cluster.openShardConnection(name)) {
         executeSql(shard, "CHECKPOINT");
-        assertThat(queryLong(shard, "SELECT next_multixact_id FROM pg_control_checkpoint()")).isLessThan(1000);
+        assertThat(queryLong(shard, "SELECT next_multixact_id FROM pg_control_checkpoint()"))
+            .isLessThan(1000);
       }
     }
   }
@@ -126,7 +128,8 @@ class WraparoundTest {
       executeSql(connection, "UPDATE paints SET shelf = 77, color = 'green' WHERE id = 300");
 
       assertThat(queryLong(connection, "SELECT 'paints'::regclass::oid")).isGreaterThan(1L << 31);
-      assertThat(queryLong(connection, "SELECT id FROM paints WHERE shelf = 77 ORDER BY id LIMIT 1"))
+      assertThat(
+              queryLong(connection, "SELECT id FROM paints WHERE shelf = 77 ORDER BY id LIMIT 1"))
           .isEqualTo(300);
       assertThat(queryLong(connection, "SELECT count(*) FROM paints WHERE color = 'red'"))
           .isEqualTo(499);
@@ -164,7 +167,8 @@ class WraparoundTest {
         var change =
             new FutureTask<Void>(
                 () -> {
-                  executeSql(connection, "SET lock_timeout = '2s'", "ALTER TABLE aged ADD note text");
+                  executeSql(
+                      connection, "SET lock_timeout = '2s'", "ALTER TABLE aged ADD note text");
                   return null;
                 });
         Thread.startVirtualThread(change);

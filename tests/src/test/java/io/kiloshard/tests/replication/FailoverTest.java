@@ -14,15 +14,13 @@ import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.sql.Connection;
 import java.nio.file.Files;
-import io.kiloshard.cli.node.Signals;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -86,7 +84,10 @@ class FailoverTest extends FailoverFixture {
         for (int segmentCount = 0; segmentCount < 30; segmentCount++) {
           writeWalSegment(primary);
         }
-        assertThat(Sql.queryLong(primary, "SELECT sum(size) FROM pg_ls_waldir() WHERE name <= pg_walfile_name(pg_current_wal_lsn())"))
+        assertThat(
+                Sql.queryLong(
+                    primary,
+                    "SELECT sum(size) FROM pg_ls_waldir() WHERE name <= pg_walfile_name(pg_current_wal_lsn())"))
             .isLessThan(100L << 20);
       } finally {
         Signals.sendSignal("CONT", senderPids);
@@ -108,7 +109,11 @@ class FailoverTest extends FailoverFixture {
   }
 
   private long countRepairs() throws IOException {
-    return cluster.readLog("controller-0").lines().filter(line -> line.contains("with repair")).count();
+    return cluster
+        .readLog("controller-0")
+        .lines()
+        .filter(line -> line.contains("with repair"))
+        .count();
   }
 
   /** Ends the current segment, and lets the server remove those that no slot retains. */

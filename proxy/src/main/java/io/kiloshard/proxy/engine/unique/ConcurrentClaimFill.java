@@ -109,7 +109,9 @@ public final class ConcurrentClaimFill {
   /** A frozen row whose ID has wrapped around into that range is only claimed again. */
   private static String formatChangeCondition(ShardResult horizon) {
     return "%s AND pg_catalog.age(t.xmin) <= (SELECT pg_catalog.age('%s'::pg_catalog.xid))"
-        .formatted(ClaimStore.HAS_COMPARABLE_XMIN, Claim.decodeText(horizon.result().rows().decodeRows().getFirst()[0]));
+        .formatted(
+            ClaimStore.HAS_COMPARABLE_XMIN,
+            Claim.decodeText(horizon.result().rows().decodeRows().getFirst()[0]));
   }
 
   private CompletableFuture<Void> visitRows(
