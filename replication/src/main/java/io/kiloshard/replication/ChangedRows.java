@@ -1,7 +1,6 @@
 package io.kiloshard.replication;
 
 import io.kiloshard.core.catalog.Column;
-import java.util.stream.IntStream;
 import io.kiloshard.core.catalog.SqlText;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +98,8 @@ public final class ChangedRows {
    * @param isSearchable tests whether a column can be compared with a list of literals
    * @param keyColumns searchable columns without NULL values, to be compared as a tuple
    */
-  public ChangedRows(List<String> identity, Predicate<String> isSearchable, List<Column> keyColumns) {
+  public ChangedRows(
+      List<String> identity, Predicate<String> isSearchable, List<Column> keyColumns) {
     columnNames = identity.stream().limit(MAX_COLUMN_COUNT).toList();
     this.keyColumns = keyColumns;
     List<String> keyNames = keyColumns.stream().map(Column::name).toList();

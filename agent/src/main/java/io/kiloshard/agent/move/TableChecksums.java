@@ -120,8 +120,7 @@ final class TableChecksums {
       comparison.changedRows = new ChangedRows(List.of(), _ -> false, List.of());
     } else {
       if (comparison.changedRows == null) {
-        comparison.changedRows =
-            change.moving().createChangedRows(change.row().relation());
+        comparison.changedRows = change.moving().createChangedRows(change.row().relation());
       }
       comparison.changedRows.addRows(change.row());
     }

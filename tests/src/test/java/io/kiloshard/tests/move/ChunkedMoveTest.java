@@ -51,7 +51,7 @@ class ChunkedMoveTest {
             .withAgents(1)
             .withProxies(1)
             .withSetting(Setting.MOVE_CHUNK_MILLIS, 1)
-.withSetting(Setting.MOVE_TARGET_CPU_PERCENT, 100)
+            .withSetting(Setting.MOVE_TARGET_CPU_PERCENT, 100)
             .start();
     server = TestPostgres.start();
   }
@@ -248,8 +248,7 @@ class ChunkedMoveTest {
   private void createItems(int rowCount) throws SQLException {
     executeOnBoth(
         "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, version int, note text)",
-        "INSERT INTO items SELECT n, n, 0 FROM generate_series(1, %d) n"
-            .formatted(rowCount));
+        "INSERT INTO items SELECT n, n, 0 FROM generate_series(1, %d) n".formatted(rowCount));
   }
 
   private void executeOnBoth(String... statements) throws SQLException {
