@@ -53,6 +53,7 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [move-protocol](move-protocol.md) | Logical replication, with the source's release as the commit point |
 | [exact-moves](exact-moves.md) | Text under fixed settings, with checksums before the cutover |
+| [chunked-moves](chunked-moves.md) | Short snapshots over ranges of pages; changed rows of a partly copied table are copied again |
 | [copied-row-checks](copied-row-checks.md) | A copy suspends CHECK constraints inside its transaction |
 | [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the layout version |
 | [ddl-under-load](ddl-under-load.md) | A schema change invalidates only the plans and pages of its tables |
