@@ -8,10 +8,6 @@
   </parent>
   <artifactId>kiloshard-tests</artifactId>
 
-  <properties>
-    <cluster.test.forks>1</cluster.test.forks>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.kiloshard</groupId>
@@ -69,7 +65,7 @@
           <execution>
             <id>default-test</id>
             <configuration>
-              <forkCount>${cluster.test.forks}</forkCount>
+              <forkCount>${test.forks}</forkCount>
               <excludedGroups>timed,${excludedGroups}</excludedGroups>
             </configuration>
           </execution>

@@ -17,12 +17,11 @@ class FailoverSimulationTest {
 
   @Test
   void losesNoWriteServesNoStaleReadAndRecovers() {
-    long termCount = 0;
-    for (int seed = 0; seed < RARE_DEFECT_SEED_COUNT; seed++) {
+    long termCount = IntStream.range(0, RARE_DEFECT_SEED_COUNT).parallel().mapToLong(seed -> {
       var simulation = new FailoverSimulation(seed, Defect.NONE);
       assertThat(simulation.findViolations()).as("seed %d", seed).isEmpty();
-      termCount += simulation.stored.value().term();
-    }
+      return simulation.stored.value().term();
+    }).sum();
     assertThat(termCount).isGreaterThan(5L * RARE_DEFECT_SEED_COUNT);
   }
 
@@ -104,6 +103,7 @@ class FailoverSimulationTest {
         defect == Defect.FINAL_REPLAY_NOT_REPORTED ? RARE_DEFECT_SEED_COUNT : SEED_COUNT;
     var violations =
         IntStream.range(0, seedCount)
+            .parallel()
             .boxed()
             .flatMap(seed -> new FailoverSimulation(seed, defect).findViolations().stream());
     String expected =
