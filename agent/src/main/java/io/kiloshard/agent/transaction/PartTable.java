@@ -29,6 +29,8 @@ public final class PartTable<T extends TransactionPart> {
   public interface Host {
     boolean isOpen();
 
+    long getNanos();
+
     long getCommitCounter();
 
     /** Tells whether the shard has a decision row for transaction {@code id}. */

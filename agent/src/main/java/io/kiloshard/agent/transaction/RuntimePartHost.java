@@ -21,6 +21,11 @@ record RuntimePartHost(ShardResources shard) implements PartTable.Host {
   }
 
   @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
   public long getCommitCounter() {
     return shard.commitCounter().getValue();
   }

@@ -18,7 +18,6 @@ import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
@@ -57,14 +56,13 @@ public final class Transaction extends TransactionPart {
   private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
 
   final Object origin;
-  final long startNanos = System.nanoTime();
 
   private final ShardResources shard;
   private final PreparedFinisher finisher;
   private final AsynchronousCommits asynchronousCommits;
   private final TableDrains tableDrains;
-  private final SharedSessionLocks sharedLocks;
   private final PinnedBackend backend;
+  private final SessionLockHolder sessionLock;
   private final EscrowPart escrow;
 
   private final IsolationCheck isolationCheck;
@@ -87,10 +85,6 @@ public final class Transaction extends TransactionPart {
   private boolean isContended;
   private boolean hasCalledNextval;
   private boolean hasCheckedConstraints;
-  private boolean holdsSessionLock;
-
-  /** The reason why the session-level advisory lock is about to be released. */
-  private @Nullable SqlException revocation;
 
   /** Whether the next holder of a contended row can probably continue before this one's flush. */
   private boolean commitsAsynchronously;
@@ -107,13 +101,13 @@ public final class Transaction extends TransactionPart {
       Object origin) {
     super(table, id);
     this.tableDrains = tableDrains;
-    this.sharedLocks = sharedLocks;
     this.shard = shard;
     this.finisher = finisher;
     this.asynchronousCommits = asynchronousCommits;
     this.origin = origin;
 
     backend = new PinnedBackend(shard);
+    sessionLock = new SessionLockHolder(shard, sharedLocks, backend, id);
     escrow = new EscrowPart(shardEscrow, id, new EscrowBackend(backend));
     isolationCheck = new IsolationCheck(shard.isolation());
     fetchAdmission = new FetchAdmission(shard);
@@ -143,9 +137,8 @@ public final class Transaction extends TransactionPart {
   void executeStatement(PendingStatement statement, Participation participation) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
-    if (statement.profile.checksSessionLock
-        && (backend.getPid() != 0 || sharedLocks.findLock(id) != null)) {
-      enqueueOpenRequest(statement, () -> checkSessionLock(statement));
+    if (sessionLock.isCheck(statement)) {
+      enqueueOpenRequest(statement, () -> sessionLock.runCheck(statement));
       return;
     }
     enqueueOpenRequest(
@@ -156,58 +149,21 @@ public final class Transaction extends TransactionPart {
                 () -> admitStatement(statement, participation)));
   }
 
-  /** A failed check closes the session, so it waits for no fence, catalog change or cutover. */
-  private void checkSessionLock(PendingStatement statement) {
-    if (revocation != null) {
-      statement.completeWithError(revocation);
-      return;
-    }
-    holdsSessionLock = true;
-    shard.restartOnFailure(
-        sharedLocks.findLock(id) != null
-            ? sharedLocks.runCheck(statement)
-            : backend
-                .runStatement(statement, statement.createCommand())
-                .thenAccept(statement::completeWithReply));
-  }
-
   /** Tests whether this transaction exists only to hold or await a session-level advisory lock. */
   boolean isSessionLock() {
-    return holdsSessionLock || (lastStatement != null && lastStatement.profile.takesSessionLock);
+    return sessionLock.isConfirmed()
+        || (lastStatement != null && lastStatement.profile.takesSessionLock);
   }
 
-  private void acquireSessionLock(PendingStatement statement) {
-    shard.restartOnFailure(
-        sharedLocks
-            .tryAcquireLock(id, statement)
-            .thenAccept(
-                _ -> {
-                  if (!statement.isFinished()) {
-                    runStatement(statement);
-                  }
-                }));
-  }
-
-  /**
-   * Aborts the transaction without its proxy's request. A session-level advisory lock stays until
-   * the proxy has closed the session and rolled back, or has had the time for that.
-   */
+  /** Aborts the transaction without its proxy's request. */
   void revoke(SqlException error) {
-    if (!holdsSessionLock) {
-      abort(error);
-    } else if (revocation == null) {
-      revocation = error;
-      shard
-          .runtime()
-          .getEventLoop()
-          .schedule(() -> abort(error), AdvisoryLockCalls.GRACE_MILLIS, TimeUnit.MILLISECONDS);
-    }
+    sessionLock.revokeLock(error, this::abort);
   }
 
   /** See {@link TransactionControl#abortWait}. */
   void abortWait(Duration minAge, SqlException error) {
     PendingRequest request = getCurrentRequest();
-    if (request == null || System.nanoTime() - request.receivedNanos < minAge.toNanos()) {
+    if (request == null || table.host.getNanos() - request.receivedNanos < minAge.toNanos()) {
       return;
     }
     if (!isAutocommit && (request instanceof PendingStatement || request.equals(lastFetch))) {
@@ -222,7 +178,7 @@ public final class Transaction extends TransactionPart {
     usedTables = usedTables.union(statement.profile.listedTables);
     Runnable run =
         statement.profile.takesSessionLock && backend.getPid() == 0
-            ? () -> acquireSessionLock(statement)
+            ? () -> sessionLock.acquireLock(statement, this::runStatement)
             : () -> runStatement(statement);
     var admission = new Admission(shard, statement, ticket, run);
     Runnable admit =
@@ -485,7 +441,7 @@ public final class Transaction extends TransactionPart {
 
   @Override
   protected CompletableFuture<Void> sendRollback() {
-    return sharedLocks.releaseLock(id).thenCompose(_ -> backend.rollback());
+    return sessionLock.releaseSharedLock().thenCompose(_ -> backend.rollback());
   }
 
   @Override
@@ -500,7 +456,7 @@ public final class Transaction extends TransactionPart {
   @Override
   protected void releaseResources(boolean isCommitted) {
     escrow.releaseReservations(isCommitted);
-    shard.restartOnFailure(sharedLocks.releaseLock(id));
+    shard.restartOnFailure(sessionLock.releaseSharedLock());
     tableDrains.endTransaction(this);
     shard.writes().endTransaction(id, isCommitted);
     if (ticket != null) {
@@ -512,9 +468,9 @@ public final class Transaction extends TransactionPart {
     RowQueues.Waiter waiter = findRowWaiter();
     TransactionId headId = waiter != null && waiter.sharesBlockers() ? waiter.findHeadId() : null;
     Set<TransactionId> blockerIds = escrow.findBlockers();
-    AdvisoryLockCalls.Lock sharedLock = sharedLocks.findLock(id);
+    String sharedKey = sessionLock.findSharedKey();
     if (backend.getPid() == 0
-        && sharedLock == null
+        && sharedKey == null
         && !backend.isWaitingForPool()
         && headId == null
         && !escrow.isUsed()
@@ -538,7 +494,7 @@ public final class Transaction extends TransactionPart {
             statementMillis,
             headId,
             blockerIds,
-            sharedLock == null ? null : sharedLock.key(),
+            sharedKey,
             lastStatement != null && lastStatement.isValidatedWrite()));
   }
 

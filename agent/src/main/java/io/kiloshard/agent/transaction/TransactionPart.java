@@ -34,10 +34,12 @@ public abstract class TransactionPart {
 
   private record QueuedRequest(PendingRequest request, Runnable action) {}
 
+  final PartTable<?> table;
+  final long startNanos;
+
   protected final TransactionId id;
   protected final WriteSet writes = new WriteSet();
 
-  private final PartTable<?> table;
   private final Queue<QueuedRequest> queue = new ArrayDeque<>(2);
   private State state = State.OPEN;
   private @Nullable PendingRequest currentRequest;
@@ -48,6 +50,7 @@ public abstract class TransactionPart {
   protected TransactionPart(PartTable<?> table, TransactionId id) {
     this.table = table;
     this.id = id;
+    startNanos = table.host.getNanos();
   }
 
   public static SqlException createUnknownError() {
@@ -283,7 +286,7 @@ public abstract class TransactionPart {
 
   private void markPrepared() {
     state = State.PREPARED;
-    preparedNanos = System.nanoTime();
+    preparedNanos = table.host.getNanos();
   }
 
   private void finishPrepared(PendingRequest request, End end) {

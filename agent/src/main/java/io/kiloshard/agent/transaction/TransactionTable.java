@@ -201,7 +201,7 @@ public final class TransactionTable implements TransactionControl {
   @Override
   public List<BackendUse> listBackends() {
     return hasLongTransaction
-        ? describeTransactions(transaction -> transaction.describeBackend(System.nanoTime()))
+        ? describeTransactions(transaction -> transaction.describeBackend(parts.host.getNanos()))
         : List.of();
   }
 
@@ -212,12 +212,12 @@ public final class TransactionTable implements TransactionControl {
 
   @Override
   public List<OldTransactions.Entry> listWithoutBackend() {
-    return describeTransactions(transaction -> transaction.describeState(System.nanoTime()));
+    return describeTransactions(transaction -> transaction.describeState(parts.host.getNanos()));
   }
 
   @Override
   public List<PreparedTransaction> listPrepared() {
-    return describeTransactions(transaction -> transaction.describePrepared(System.nanoTime()));
+    return describeTransactions(transaction -> transaction.describePrepared(parts.host.getNanos()));
   }
 
   @Override
