@@ -1,4 +1,4 @@
--- Commit marks, commit decisions and agent epochs.
+-- Commit marks, timestamps, commit decisions and agent epochs.
 
 -- The rare cases of take_mark. Returns whether the transaction can advance a sequence.
 CREATE OR REPLACE FUNCTION kiloshard.prepare_mark() RETURNS boolean
@@ -28,15 +28,21 @@ BEGIN
 END
 $$;
 
-REVOKE EXECUTE ON FUNCTION kiloshard.prepare_mark, kiloshard.take_mark FROM PUBLIC;
+-- Logs a timestamp, in the format of docs/architecture.md, and takes a mark.
+CREATE OR REPLACE FUNCTION kiloshard.log_and_mark(message text) RETURNS bigint
+RETURN CASE WHEN pg_logical_emit_message(true, 'kiloshard.timestamp', message) IS NOT NULL
+            THEN kiloshard.take_mark() END;
 
--- Takes a mark on a client's backend. All names are qualified, because a SET clause would slow each call.
-CREATE OR REPLACE FUNCTION kiloshard.mark_commit() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
+REVOKE EXECUTE ON FUNCTION kiloshard.prepare_mark, kiloshard.take_mark, kiloshard.log_and_mark FROM PUBLIC;
+
+-- Does so on a client's backend. All names are qualified, because a SET clause would slow each call.
+CREATE OR REPLACE FUNCTION kiloshard.record_commit(message text) RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
   IF NOT kiloshard.is_internal_call() THEN
     PERFORM kiloshard.check_internal_call();
   END IF;
-  RETURN kiloshard.take_mark();
+  RETURN kiloshard.log_and_mark(message);
 END
 $$;
 
@@ -46,15 +52,17 @@ LANGUAGE sql STABLE SECURITY DEFINER
 RETURN (SELECT epoch = candidate AND server_started_at = pg_postmaster_start_time()
           FROM kiloshard.epochs ORDER BY epoch DESC LIMIT 1);
 
--- As mark_commit, in the transaction of a decision shard.
+-- As record_commit, in the transaction of a decision shard.
 CREATE OR REPLACE FUNCTION kiloshard.record_decision(
-  transaction_ids uuid[], shard_ids integer[], commit_counters bigint[], OUT new_mark bigint)
+  message text, transaction_ids uuid[], timestamps bigint[], shard_ids integer[], commit_counters bigint[],
+  OUT new_mark bigint)
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
   IF NOT kiloshard.is_internal_call() THEN
     PERFORM kiloshard.check_internal_call();
   END IF;
-  INSERT INTO kiloshard.decisions VALUES (transaction_ids, kiloshard.take_mark(), shard_ids, commit_counters)
+  INSERT INTO kiloshard.decisions
+  VALUES (transaction_ids, kiloshard.log_and_mark(message), shard_ids, commit_counters, timestamps)
   RETURNING mark INTO new_mark;
 END
 $$;

@@ -2,6 +2,7 @@ package io.kiloshard.agent.admission;
 
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.CommitObserver;
+import io.kiloshard.agent.commit.CommitPipeline;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.isolation.ShardIsolation;
@@ -25,6 +26,7 @@ public record ShardResources(
     BackendPool pool,
     CatalogBarrier barrier,
     CommitCounter commitCounter,
+    CommitPipeline commits,
     CommitWitness witness,
     RequestRegistry requests,
     RowQueues rowQueues,
@@ -37,14 +39,9 @@ public record ShardResources(
     DeferrableTables deferrableTables,
     CompletableFuture<Void> advisoryLockGrace) {
 
-  /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
+  /** See {@link ShardRuntime#restartOnFailure}. */
   public void restartOnFailure(CompletableFuture<?> step) {
-    step.whenComplete(
-        (_, failure) -> {
-          if (failure != null) {
-            runtime.restart(SqlException.from(failure).getMessage());
-          }
-        });
+    runtime.restartOnFailure(step);
   }
 
   /** Counts a rejected statement and returns its error. */

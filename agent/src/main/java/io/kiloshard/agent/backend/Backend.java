@@ -4,6 +4,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.pgwire.client.FrontendMessages;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ public final class Backend {
   private static final long MIN_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private static final int MAX_PROFILE_STATEMENT_COUNT = 24;
+
+  private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
 
   long idleSinceNanos;
   boolean hasBeenLeased;
@@ -101,15 +104,35 @@ public final class Backend {
 
   /** Sends {@code commands} in one write. PostgreSQL skips those after the first that fails. */
   public CompletableFuture<Outcome> runExchange(List<Command> commands) {
+    return startExchange(commands, /* staysOpen= */ false);
+  }
+
+  /**
+   * The same without a Sync, which saves BEGIN and COMMIT. After a success, the implicit
+   * transaction stays open, and the next exchange must end it. After an error, it has been rolled
+   * back.
+   */
+  public CompletableFuture<Outcome> runOpenExchange(List<Command> commands) {
+    return startExchange(commands, /* staysOpen= */ true);
+  }
+
+  /** Ends the transaction block, if any. A statement timeout applies to ROLLBACK too. */
+  public CompletableFuture<Void> rollBack() {
+    return isInTransaction()
+        ? runExchange(List.of(new Command(ROLLBACK))).thenCompose(_ -> rollBack())
+        : CompletableFuture.allOf();
+  }
+
+  private CompletableFuture<Outcome> startExchange(List<Command> commands, boolean staysOpen) {
     if (!exchange.isDone()) {
       throw new IllegalStateException("backend " + pid + " is already running an exchange");
     }
     exchange = new CompletableFuture<>();
     cancellable = false;
     lastCancel = null;
-    decoder.beginExchange(commands);
+    decoder.beginExchange(commands, staysOpen);
     ByteBuf output = channel.alloc().ioBuffer(1024);
-    encoder.encodeExchange(output, commands);
+    encoder.encodeExchange(output, commands, staysOpen);
     channel.writeAndFlush(output, channel.voidPromise());
     return exchange;
   }
@@ -253,6 +276,17 @@ public final class Backend {
       close();
       lossListener.accept("lost backend " + pid + ": " + reason);
     }
+  }
+
+  /** After an error, PostgreSQL ignores all messages up to a Sync. */
+  void sendSync() {
+    ByteBuf output = channel.alloc().ioBuffer();
+    FrontendMessages.writeSync(output);
+    channel.writeAndFlush(output, channel.voidPromise());
+  }
+
+  byte getTransactionStatus() {
+    return transactionStatus;
   }
 
   void endExchange(Outcome outcome, byte newTransactionStatus) {

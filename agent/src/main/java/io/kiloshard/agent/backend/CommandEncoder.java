@@ -31,7 +31,8 @@ final class CommandEncoder {
   private final List<String> obsoletePortalNames = new ArrayList<>();
   private long lastStatementNumber;
 
-  void encodeExchange(ByteBuf output, List<Command> commands) {
+  /** With {@code staysOpen}, the exchange ends with Flush instead of Sync. */
+  void encodeExchange(ByteBuf output, List<Command> commands, boolean staysOpen) {
     // These come first, where no earlier error can make PostgreSQL skip them.
     while (!obsoleteStatementNames.isEmpty()) {
       FrontendMessages.writeCloseStatement(output, obsoleteStatementNames.removeLast());
@@ -45,7 +46,11 @@ final class CommandEncoder {
         FrontendMessages.writeSync(output);
       }
     }
-    FrontendMessages.writeSync(output);
+    if (staysOpen) {
+      FrontendMessages.writeFlush(output);
+    } else {
+      FrontendMessages.writeSync(output);
+    }
   }
 
   /** Forgets the statements whose Parse message failed or was skipped. */

@@ -19,6 +19,9 @@ final class ResponseDecoder extends ByteToMessageDecoder {
   private int commandIndex;
   private int segmentStartIndex;
 
+  /** Whether the exchange ends with its last command, because no Sync follows that. */
+  private boolean lacksSync;
+
   /** The outcome, if a segment before the last has ended with an unrecoverable error. */
   private @Nullable Outcome failedOutcome;
 
@@ -31,8 +34,9 @@ final class ResponseDecoder extends ByteToMessageDecoder {
     this.backend = backend;
   }
 
-  void beginExchange(List<Command> newCommands) {
+  void beginExchange(List<Command> newCommands, boolean staysOpen) {
     commands = newCommands;
+    lacksSync = staysOpen;
   }
 
   String describeClose() {
@@ -119,6 +123,13 @@ final class ResponseDecoder extends ByteToMessageDecoder {
       case 'N' -> handleNotice(ResponseBodies.readError(body));
       case 'Z' -> endSegment(body.readByte());
       default -> {}
+    }
+    if (lacksSync && error != null) {
+      lacksSync = false;
+      backend.sendSync();
+    } else if (lacksSync && commandIndex == commands.size()) {
+      lacksSync = false;
+      endExchange(backend.getTransactionStatus());
     }
   }
 

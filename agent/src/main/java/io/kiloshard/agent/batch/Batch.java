@@ -1,15 +1,17 @@
 package io.kiloshard.agent.batch;
 
 import io.kiloshard.agent.admission.PendingStatement;
+import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
-import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
 import io.kiloshard.agent.pacing.ShardMetrics;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
@@ -25,8 +27,6 @@ import java.util.function.Consumer;
  */
 final class Batch {
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
-  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
-  private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
   private static final ShardStatement SAVEPOINT = Command.createStatement("SAVEPOINT batch");
   private static final ShardStatement ROLLBACK_TO_SAVEPOINT =
       Command.createStatement("ROLLBACK TO batch");
@@ -49,7 +49,8 @@ final class Batch {
   /** The index of the first statement with a savepoint, which all later ones have too. */
   private final int guardedIndex;
 
-  private final Command mark = CommitCounter.createMarkCommand();
+  private long commitTimestamp;
+  private long commitCounter;
 
   Batch(List<PendingStatement> reads, List<PendingStatement> writes) {
     groups = ReadGroup.extractGroups(reads);
@@ -62,7 +63,7 @@ final class Batch {
     }
     guardedIndex = statements.size();
     statements.addAll(guardedWrites);
-    commands = new ArrayList<>(statements.size() + 1);
+    commands = new ArrayList<>(statements.size());
     commandIndexes = new int[statements.size()];
     if (hasGuardedWrites()) {
       commands.add(new Command(BEGIN));
@@ -77,10 +78,6 @@ final class Batch {
     }
     if (hasGuardedWrites()) {
       appendSavepoint(/* followsGuardedWrite= */ true);
-      commands.add(mark);
-      commands.add(new Command(COMMIT));
-    } else if (hasWrites()) {
-      commands.add(mark);
     }
   }
 
@@ -88,24 +85,42 @@ final class Batch {
     return commands.isEmpty();
   }
 
-  /** Runs the commands, and leaves {@code backend} outside a transaction block. */
-  CompletableFuture<Outcome> runCommands(Backend backend) {
-    CompletableFuture<Outcome> exchange = backend.runExchange(commands);
-    if (!hasGuardedWrites()) {
-      return exchange;
+  /**
+   * Runs the statements, and leaves {@code backend} outside a transaction. Writes commit in a
+   * second exchange, because their timestamp must follow those of all commits that they have read.
+   */
+  CompletableFuture<Outcome> runCommands(
+      ShardResources shard, Backend backend, BucketSet writtenBuckets) {
+    if (!hasWrites()) {
+      return backend.runExchange(commands);
     }
-    return exchange.thenCompose(
-        outcome ->
-            commands.getLast().getCommandTag().equals("COMMIT")
-                ? CompletableFuture.completedFuture(new Outcome(commands.size(), null))
-                : rollBack(backend).thenApply(_ -> outcome));
+    return (hasGuardedWrites() ? backend.runExchange(commands) : backend.runOpenExchange(commands))
+        .thenCompose(
+            outcome ->
+                (hasGuardedWrites() ? backend.isInValidTransaction() : outcome.error() == null)
+                    ? commitWrites(shard, backend, writtenBuckets)
+                    : backend.rollBack().thenApply(_ -> outcome));
   }
 
-  /** The batch's statement timeout applies to ROLLBACK too. */
-  private static CompletableFuture<Void> rollBack(Backend backend) {
-    return backend.isInTransaction()
-        ? backend.runExchange(List.of(new Command(ROLLBACK))).thenCompose(_ -> rollBack(backend))
-        : CompletableFuture.allOf();
+  private CompletableFuture<Outcome> commitWrites(
+      ShardResources shard, Backend backend, BucketSet writtenBuckets) {
+    setWritesMayBeVisible(true);
+    return shard
+        .isolation()
+        .issueCommitTimestamp(writtenBuckets)
+        .thenCompose(
+            timestamp -> {
+              commitTimestamp = timestamp;
+              return shard.commits().commit(new OpenTransaction(backend), timestamp, List.of());
+            })
+        .thenApply(
+            reply -> {
+              if (reply instanceof Failed(SqlException error)) {
+                return new Outcome(commands.size(), error);
+              }
+              commitCounter = ((Completed) reply).commitCounter();
+              return new Outcome(commands.size(), null);
+            });
   }
 
   private void appendStatement(int index) {
@@ -185,16 +200,15 @@ final class Batch {
 
   /** Replies to the other statements that have a result, and returns those to queue again. */
   List<PendingStatement> finishStatements(
-      Outcome outcome, CommitCounter commitCounter, Consumer<PendingStatement> isolatedRunner) {
+      Outcome outcome, Consumer<PendingStatement> isolatedRunner) {
     SqlException error = outcome.error();
     int failedIndex = countCompletedStatements(outcome);
-    long counter = error == null && hasWrites() ? commitCounter.recordCommit(mark) : 0;
     var retries = new ArrayList<PendingStatement>();
     for (int index = 0; index < statements.size(); index++) {
       PendingStatement statement = statements.get(index);
       statement.running = false;
       if (error == null) {
-        finishCommitted(index, counter, isolatedRunner);
+        finishCommitted(index, isolatedRunner);
       } else if (!groups.isEmpty() && outcome.completedCount() < firstGroupIndex + groups.size()) {
         retries.add(statement);
       } else if (failedIndex >= statements.size()) {
@@ -202,7 +216,7 @@ final class Batch {
       } else if (index == failedIndex) {
         handleFailure(index, error, isolatedRunner);
       } else if (index < failedIndex && index < readCount) {
-        statement.completeWithReply(createReply(index, 0));
+        statement.completeWithReply(createReply(index));
       } else {
         retries.add(statement);
       }
@@ -210,12 +224,12 @@ final class Batch {
     return retries;
   }
 
-  private void finishCommitted(int index, long counter, Consumer<PendingStatement> isolatedRunner) {
+  private void finishCommitted(int index, Consumer<PendingStatement> isolatedRunner) {
     SqlException error =
         index < guardedIndex ? null : commands.get(commandIndexes[index] + 1).getSegmentError();
     PendingStatement statement = statements.get(index);
     if (error == null) {
-      statement.completeWithReply(createReply(index, counter));
+      statement.completeWithReply(createReply(index));
     } else if (error.isConstraintViolation()
         && !error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)) {
       // The earlier writes that can have caused it have committed. But PostgreSQL checks an
@@ -234,14 +248,22 @@ final class Batch {
     return count;
   }
 
-  boolean hasWrites() {
+  private boolean hasWrites() {
     return statements.size() > readCount;
   }
 
-  private ShardReply createReply(int index, long commitCounter) {
+  private ShardReply createReply(int index) {
     Command command = commands.get(commandIndexes[index]);
     if (!command.hasOverflowed()) {
-      return statements.get(index).createReply(command, index < readCount ? 0 : commitCounter);
+      return index < readCount
+          ? statements.get(index).createReply(command, 0)
+          : new Completed(
+                  command.getRows(),
+                  command.getCommandTag(),
+                  0,
+                  command.getNotices(),
+                  commitCounter)
+              .withTimestamp(commitTimestamp);
     }
     return index < readCount
         ? new NotExecuted(Reason.NEEDS_PORTAL)

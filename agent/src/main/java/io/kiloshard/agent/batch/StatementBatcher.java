@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Queues autocommit statements of one role and one set of settings, and sends whatever has queued
- * as a {@link Batch}: one round trip and one commit. PostgreSQL's own timeouts end a statement that
- * would delay the others; it then runs alone. Confined to the event loop.
+ * as a {@link Batch}: one transaction. PostgreSQL's own timeouts end a statement that would delay
+ * the others; it then runs alone. Confined to the event loop.
  */
 final class StatementBatcher {
 
@@ -232,14 +232,10 @@ final class StatementBatcher {
     lastSendNanos = sendNanos;
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
-    batch.setWritesMayBeVisible(true);
-    if (batch.hasWrites()) {
-      shard.isolation().issueCommitTimestamp(writtenBuckets);
-    }
     ReplyFence.Commit commit = shard.writes().beginBatch(writtenBuckets);
     shard.restartOnFailure(
         batch
-            .runCommands(backend)
+            .runCommands(shard, backend, writtenBuckets)
             .thenAccept(
                 outcome -> {
                   runningCount--;
@@ -254,7 +250,7 @@ final class StatementBatcher {
                   List<PendingStatement> groupRetries =
                       batch.finishGroups(outcome, shard.metrics());
                   batch
-                      .finishStatements(outcome, shard.commitCounter(), isolatedRunner)
+                      .finishStatements(outcome, isolatedRunner)
                       .reversed()
                       .forEach(queue::addFirst);
                   groupRetries.reversed().forEach(queue::addFirst);

@@ -2,21 +2,15 @@ package io.kiloshard.agent.durability;
 
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.runtime.Queries;
-import io.kiloshard.core.shard.InternalCall;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
-import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.TransactionId;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /**
@@ -27,29 +21,10 @@ import java.util.TreeMap;
  * mark. See journal/stale-disk-detection.md.
  */
 public final class CommitCounter {
-  /** The statement that makes a mark and returns its sequence value. */
-  static final String MARK_SQL = InternalCall.createSql("mark_commit()");
-
   /** The sequence values that one mark uses. */
   public static final int MARK_STRIDE = 33;
 
   private static final int EPOCH_SHIFT = 32;
-  private static final ShardStatement RECORD_DECISION =
-      Command.createStatement(
-          InternalCall.createSql("record_decision($1, $2, $3), pg_catalog.pg_current_xact_id()"));
-  private static final ShardStatement INSERT_DECISION_ASYNCHRONOUSLY =
-      Command.createStatement(
-          """
-          INSERT INTO kiloshard.decisions VALUES ($1, kiloshard.take_mark(), $2, $3)
-          RETURNING mark, pg_catalog.set_config('synchronous_commit', 'off', true)
-          """);
-  private static final ShardStatement MARK_IF_WRITTEN =
-      Command.createStatement(
-          """
-          %s, pg_catalog.pg_current_xact_id()
-           WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
-          """
-              .formatted(MARK_SQL));
 
   private final long epoch;
   private final long startMark;
@@ -81,44 +56,6 @@ public final class CommitCounter {
     return new CommitCounter(
         startMarkByEpoch.headMap(epoch, true),
         Queries.queryValue(connection, Long.class, "SELECT accepted_epoch FROM kiloshard.shard"));
-  }
-
-  /** Creates the command that must run last in a transaction, before COMMIT or PREPARE. */
-  public static Command createMarkCommand() {
-    return new Command(MARK_IF_WRITTEN);
-  }
-
-  /**
-   * Creates a mark command that also inserts the decision row of the transactions {@code ids}.
-   *
-   * @param partnerCounters the commit counters of the shards whose parts this one depends on
-   */
-  public static Command createDecisionCommand(
-      List<TransactionId> ids, Map<Integer, Long> partnerCounters) {
-    return new Command(RECORD_DECISION, encodeDecision(ids, partnerCounters));
-  }
-
-  /**
-   * The same for a superuser's transaction that precedes COMMIT PREPARED, and leaves the flush to
-   * it.
-   */
-  public static Command createPreparedDecisionCommand(
-      List<TransactionId> ids, Map<Integer, Long> partnerCounters) {
-    return new Command(INSERT_DECISION_ASYNCHRONOUSLY, encodeDecision(ids, partnerCounters));
-  }
-
-  private static Parameters encodeDecision(
-      List<TransactionId> ids, Map<Integer, Long> partnerCounters) {
-    return Parameters.ofText(
-        formatArray(ids),
-        formatArray(partnerCounters.keySet()),
-        formatArray(partnerCounters.values()));
-  }
-
-  private static String formatArray(Collection<?> elements) {
-    var text = new StringJoiner(",", "{", "}");
-    elements.forEach(element -> text.add(element.toString()));
-    return text.toString();
   }
 
   /** Returns the counter after the transaction of {@code markCommand} has durably committed. */

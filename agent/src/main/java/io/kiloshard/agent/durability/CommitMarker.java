@@ -35,7 +35,8 @@ public final class CommitMarker {
   public static void commitMark(ShardRuntime runtime) throws SQLException {
     long mark =
         runtime.withConnection(
-            connection -> Queries.queryValue(connection, Long.class, CommitCounter.MARK_SQL));
+            connection ->
+                Queries.queryValue(connection, Long.class, "SELECT kiloshard.take_mark()"));
     runtime.awaitOnLoop(
         () -> {
           runtime.getService(CommitCounter.class).recordMark(mark);

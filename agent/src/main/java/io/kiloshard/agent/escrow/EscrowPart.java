@@ -225,15 +225,16 @@ public final class EscrowPart {
         : backend.runCommands(request, Objects.requireNonNull(settings), List.of());
   }
 
-  /** Commits the reservations and any {@code decision}, after {@link #prepareCommit}. */
-  public CompletableFuture<ShardReply> commitInGroup(@Nullable End decision) {
-    if (decision == null && !hasReservations()) {
+  /** Commits the reservations and any {@code decisions}, after {@link #prepareCommit}. */
+  public CompletableFuture<ShardReply> commitInGroup(WriteSet writes, List<End> decisions) {
+    if (decisions.isEmpty() && !hasReservations()) {
       return completedFuture(ShardReply.Completed.ofCommand("COMMIT", 0));
     }
     return escrow.committer.commitMember(
         extractRole(Objects.requireNonNull(settings)),
         List.copyOf(reservations.values()),
-        decision,
+        writes,
+        decisions,
         () -> releaseReservations(true));
   }
 

@@ -4,19 +4,16 @@ import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
-import io.kiloshard.agent.backend.Outcome;
-import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
+import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.End;
-import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -39,20 +36,18 @@ final class GroupCommitter {
   /** Only a write with unknown effects can hold the lock on a member's row for long. */
   private static final Map<String, String> TIMEOUTS = Map.of("lock_timeout", "1s");
 
-  private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
-  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
-
   /**
    * One transaction.
    *
-   * @param decision the request that needs a decision row, if it has other parts
+   * @param decisions its request that needs a decision row, if it has other parts
    * @param commitListener releases {@code reservations} as committed
    * @param runsAlone whether it was in a group that failed
    */
   private record Member(
       SessionSettings role,
       List<Reservation> reservations,
-      @Nullable End decision,
+      WriteSet writes,
+      List<End> decisions,
       Runnable commitListener,
       CompletableFuture<ShardReply> reply,
       boolean runsAlone) {}
@@ -71,10 +66,11 @@ final class GroupCommitter {
   CompletableFuture<ShardReply> commitMember(
       SessionSettings role,
       List<Reservation> reservations,
-      @Nullable End decision,
+      WriteSet writes,
+      List<End> decisions,
       Runnable commitListener) {
     var reply = new CompletableFuture<ShardReply>();
-    queue.add(new Member(role, reservations, decision, commitListener, reply, false));
+    queue.add(new Member(role, reservations, writes, decisions, commitListener, reply, false));
     scheduleDispatch();
     return reply;
   }
@@ -114,36 +110,24 @@ final class GroupCommitter {
   private final class Group {
     private final List<Member> members;
     private final NavigableMap<EscrowRow, Command> updates = new TreeMap<>(EscrowRow.LOCK_ORDER);
-    private final List<Command> commands = new ArrayList<>();
-    private final Command mark;
+    private final WriteSet writes = new WriteSet();
+    private final List<End> decisions = new ArrayList<>();
+
+    /** The UPDATE that has failed, if any. */
+    private @Nullable Command failedUpdate;
 
     Group(List<Member> members) {
       this.members = members;
       var sequences = new TreeMap<EscrowRow, List<Increment>>(EscrowRow.LOCK_ORDER);
-      var decidedIds = new ArrayList<TransactionId>();
-      var partnerCounters = new HashMap<Integer, Long>();
       for (Member member : members) {
         for (Reservation own : member.reservations) {
           sequences.computeIfAbsent(own.row, _ -> new ArrayList<>()).addAll(own.listUnapplied());
         }
-        if (member.decision != null) {
-          decidedIds.add(member.decision.transactionId());
-          member
-              .decision
-              .partnerCounters()
-              .forEach((shardId, counter) -> partnerCounters.merge(shardId, counter, Math::max));
-        }
+        writes.addAll(member.writes);
+        decisions.addAll(member.decisions);
       }
       sequences.forEach(
           (row, sequence) -> updates.put(row, row.table.createUpdate(row.key, sequence)));
-      mark =
-          decidedIds.isEmpty()
-              ? CommitCounter.createMarkCommand()
-              : CommitCounter.createDecisionCommand(decidedIds, partnerCounters);
-      commands.add(new Command(BEGIN));
-      commands.addAll(updates.values());
-      commands.add(mark);
-      commands.add(new Command(COMMIT));
     }
 
     CompletableFuture<Void> commit() {
@@ -155,49 +139,61 @@ final class GroupCommitter {
           .handle(
               (backend, failure) ->
                   failure == null
-                      ? runCommands(backend)
-                      : CompletableFuture.completedFuture(
-                          new Outcome(0, SqlException.from(failure))))
-          .thenCompose(outcome -> outcome)
+                      ? runUpdates(backend)
+                          .whenComplete(
+                              (_, _) ->
+                                  shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend))
+                      : CompletableFuture.<ShardReply>completedFuture(
+                          new ShardReply.Failed(SqlException.from(failure))))
+          .thenCompose(reply -> reply)
           .thenAccept(this::finishMembers);
     }
 
-    private CompletableFuture<Outcome> runCommands(Backend backend) {
+    /** All members commit at one timestamp, which follows the UPDATEs and their proposals. */
+    private CompletableFuture<ShardReply> runUpdates(Backend backend) {
+      List<Command> commands = List.copyOf(updates.values());
+      if (commands.isEmpty()) {
+        return commitUpdates(backend);
+      }
       return backend
-          .runExchange(commands)
+          .runOpenExchange(commands)
           .thenCompose(
-              outcome ->
-                  (backend.isInTransaction()
-                          ? backend.runCommands(List.of(Command.ofUnprepared("ROLLBACK")))
-                          : CompletableFuture.allOf())
-                      .thenRun(
-                          () -> shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend))
-                      .thenApply(_ -> outcome));
+              outcome -> {
+                if (outcome.error() == null) {
+                  return commitUpdates(backend);
+                }
+                failedUpdate = commands.get(outcome.completedCount());
+                return CompletableFuture.completedFuture(new ShardReply.Failed(outcome.error()));
+              });
     }
 
-    private void finishMembers(Outcome outcome) {
+    private CompletableFuture<ShardReply> commitUpdates(Backend backend) {
+      return shard
+          .isolation()
+          .commit(
+              writes,
+              decisions,
+              timestamp ->
+                  shard.commits().commit(new OpenTransaction(backend), timestamp, decisions));
+    }
+
+    private void finishMembers(ShardReply reply) {
       runningCount--;
       busyRows.removeAll(updates.keySet());
-      SqlException error = outcome.error();
-      if (error == null) {
+      if (reply instanceof ShardReply.Failed(SqlException error)) {
+        members.reversed().forEach(member -> handleFailure(member, error));
+      } else {
         members.forEach(member -> member.commitListener.run());
         updates.forEach((row, update) -> row.ledger.values = row.table.readValues(update));
-        ShardReply reply =
-            ShardReply.Completed.ofCommand("COMMIT", shard.commitCounter().recordCommit(mark));
         members.forEach(member -> member.reply.complete(reply));
-      } else {
-        members
-            .reversed()
-            .forEach(member -> handleFailure(member, outcome.completedCount(), error));
       }
       scheduleDispatch();
     }
 
-    private void handleFailure(Member member, int failedIndex, SqlException error) {
-      Command failed = failedIndex < commands.size() ? commands.get(failedIndex) : null;
+    private void handleFailure(Member member, SqlException error) {
       boolean hasFailedRow =
           member.reservations.stream()
-              .anyMatch(own -> Objects.equals(updates.get(own.row), failed));
+              .anyMatch(own -> Objects.equals(updates.get(own.row), failedUpdate));
       if (hasFailedRow) {
         member.reservations.forEach(own -> own.row.discardValues());
       }
@@ -212,7 +208,8 @@ final class GroupCommitter {
             new Member(
                 member.role,
                 member.reservations,
-                member.decision,
+                member.writes,
+                member.decisions,
                 member.commitListener,
                 member.reply,
                 true));

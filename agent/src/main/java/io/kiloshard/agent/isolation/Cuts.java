@@ -44,10 +44,6 @@ final class Cuts {
         && request.tables().equals(TableSet.ALL);
   }
 
-  boolean isHoldingCommits() {
-    return !holdingCuts.isEmpty();
-  }
-
   void startHold(Cut cut, long minTimestamp) {
     cut.minTimestamp = minTimestamp;
     holdingCuts.add(cut);
@@ -86,14 +82,6 @@ final class Cuts {
   void releaseCuts(Object origin) {
     cutsById.values().stream()
         .filter(cut -> cut.origin.equals(origin))
-        .toList()
-        .forEach(this::releaseCut);
-  }
-
-  /** Gives up the cuts that cannot tell any more whether they have a transaction. */
-  void abandonCuts(WriteSet writes, TableSet remoteTables) {
-    holdingCuts.stream()
-        .filter(cut -> cut.orders(writes, remoteTables))
         .toList()
         .forEach(this::releaseCut);
   }

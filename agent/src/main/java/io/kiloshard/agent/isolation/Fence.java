@@ -36,9 +36,6 @@ public final class Fence {
   /** The commit timestamp if {@code isDecided}, and else a lower bound. */
   private long timestamp;
 
-  /** The part's contribution to the commit timestamp, which a restart makes unknown. */
-  private final long partTimestamp;
-
   /** Until this is set, nobody knows that the part is prepared, so no part can be visible. */
   private boolean isPrepared;
 
@@ -61,15 +58,13 @@ public final class Fence {
       LongSupplier clock,
       PreparedName name,
       WriteSet writes,
-      TableSet remoteTables,
-      long partTimestamp) {
-    this.partTimestamp = partTimestamp;
+      TableSet remoteTables) {
     this.host = host;
     this.clock = clock;
     this.name = name;
     this.writes = writes;
     this.remoteTables = remoteTables;
-    timestamp = clock.getAsLong();
+    timestamp = name.proposal();
   }
 
   /** Must be called before the proxy or another shard learns that the part is prepared. */
@@ -101,10 +96,6 @@ public final class Fence {
     return !waiters.isEmpty();
   }
 
-  public long getPartTimestamp() {
-    return partTimestamp;
-  }
-
   long getTimestamp() {
     return timestamp;
   }
@@ -120,8 +111,8 @@ public final class Fence {
       return new Decision(Decision.Outcome.COMMITTED, timestamp);
     }
     return isPrepared && !isWithdrawn
-        ? new Decision(Decision.Outcome.PREPARED, partTimestamp)
-        : new Decision(Decision.Outcome.UNDECIDED, partTimestamp);
+        ? new Decision(Decision.Outcome.PREPARED, name.proposal())
+        : new Decision(Decision.Outcome.UNDECIDED, name.proposal());
   }
 
   boolean isDecided() {

@@ -2,7 +2,6 @@ package io.kiloshard.agent.isolation;
 
 import io.kiloshard.agent.isolation.Decision.Outcome;
 import io.kiloshard.core.shard.PreparedName;
-import io.kiloshard.core.shard.ShardRequest.End;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ final class Inquiry {
     if (failure != null) {
       firstFailure = firstFailure == null ? failure : firstFailure;
     } else if (answer.outcome() == Outcome.PREPARED) {
-      timestamp = End.combineTimestamps(timestamp, answer.timestamp());
+      timestamp = Math.max(timestamp, answer.timestamp());
     } else {
       result.complete(answer);
     }

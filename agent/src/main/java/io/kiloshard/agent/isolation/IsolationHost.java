@@ -37,6 +37,12 @@ public interface IsolationHost {
   /** Commits or rolls back the shard's prepared part, as the proxy's request would. */
   void finishPrepared(PreparedName name, Decision decision);
 
+  /**
+   * Completes once {@code ceiling} precedes all later commits in the WAL. A failure restarts the
+   * shard instead.
+   */
+  CompletableFuture<Void> storeCeiling(long ceiling);
+
   CompletableFuture<SnapshotLease> leaseSnapshot();
 
   /** The same for a SERIALIZABLE reader. Fails if the shard has no backend to spare. */

@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +66,12 @@ public final class ShardIsolation {
   private final Map<TransactionId, PendingDecision> pendingDecisions = new LinkedHashMap<>();
   private final LinkedHashMap<TransactionId, Long> recentTimestamps = new LinkedHashMap<>();
   private final ShardClock clock;
+  private final TimestampCeiling ceiling;
   private boolean refusesTransactionCuts;
 
   public ShardIsolation(IsolationHost host, ShardClock clock) {
     this.clock = clock;
+    ceiling = new TimestampCeiling(clock.getLastTimestamp(), host::storeCeiling);
     this.host = host;
     history = new CommitHistory(host::getNanos);
   }
@@ -76,11 +80,12 @@ public final class ShardIsolation {
     return clock;
   }
 
-  /** Issues the timestamp of a commit on this shard alone, which PostgreSQL gets next. */
-  public long issueCommitTimestamp(BucketSet writtenBuckets) {
-    long timestamp = clock.issueTimestamp();
-    clock.recordCommit(timestamp, writtenBuckets);
-    return timestamp;
+  /**
+   * Issues the timestamp of a commit on this shard alone, whose statements have all run. PostgreSQL
+   * must get the commit as soon as the result is complete.
+   */
+  public CompletableFuture<Long> issueCommitTimestamp(BucketSet writtenBuckets) {
+    return publishTimestamp(clock.issueTimestamp(), writtenBuckets);
   }
 
   /** Whether a statement with {@code footprint} would have to wait in {@link #passFences}. */
@@ -144,6 +149,15 @@ public final class ShardIsolation {
     history.recordUnknownCommits();
   }
 
+  /**
+   * Makes all later commits follow the source's release of {@code buckets}, in later epochs too.
+   * The activation may commit once the result is complete.
+   */
+  public CompletableFuture<Long> admitRelease(long releaseTimestamp, BucketSet buckets) {
+    clock.observeTimestamp(releaseTimestamp);
+    return publishTimestamp(releaseTimestamp, buckets);
+  }
+
   /** Registers a commit on this shard alone, which must pass {@link #awaitCommitStart} next. */
   public Commit beginLocalCommit(Footprint written) {
     return history.beginCommit(written, TableSet.EMPTY, BucketSet.EMPTY, history.getTime());
@@ -155,55 +169,55 @@ public final class ShardIsolation {
   }
 
   /**
-   * Completes when PREPARE may be sent to PostgreSQL. A one-round commit is acknowledged after that
-   * step, so each of its parts takes a timestamp and waits for its turn, as a decision does.
+   * Issues a part's proposal, and completes when PREPARE may be sent to PostgreSQL. The last
+   * PREPARE of a one-round commit is its commit point, so each of its parts waits for its turn, as
+   * a decision does.
    */
   public CompletableFuture<Fence> beginPrepare(End request, WriteSet writes) {
-    PreparedName name = request.getPreparedName();
     writes.remoteBuckets = request.remoteBuckets();
     writes.commitStartTime = history.getTime();
     return awaitCommitStart(writes.getUnion().tables())
         .thenCompose(
             _ -> {
               long proposal = clock.issueTimestamp();
-              Fence fence = addFence(name, writes, request.remoteTables(), proposal);
-              return name.isOneRound()
-                  ? cuts.awaitTurn(writes, fence.remoteTables, proposal).thenApply(_ -> fence)
-                  : completedFuture(fence);
+              var name =
+                  new PreparedName(request.transactionId(), request.decisionShardIds(), proposal);
+              Fence fence = addFence(name, writes, request.remoteTables());
+              return (name.isOneRound()
+                      ? cuts.awaitTurn(writes, fence.remoteTables, proposal)
+                      : PASSED)
+                  .thenCompose(_ -> ceiling.awaitCoverage(proposal))
+                  .thenApply(_ -> fence);
             });
   }
 
   /** Installs the fence of a part that an earlier epoch prepared. */
   public Fence inheritFence(PreparedName name, WriteSet writes) {
-    Fence fence = addFence(name, writes, TableSet.ALL, End.UNKNOWN_TIMESTAMP);
+    Fence fence = addFence(name, writes, TableSet.ALL);
     fence.markPrepared();
     return fence;
   }
 
-  /** Records the decision, and completes when COMMIT PREPARED may be sent to PostgreSQL. */
-  public CompletableFuture<Void> awaitPreparedCommit(Fence fence, long timestamp) {
+  /**
+   * Records the decision. Completes with the commit timestamp when COMMIT PREPARED may be sent to
+   * PostgreSQL.
+   */
+  public CompletableFuture<Long> awaitPreparedCommit(Fence fence, long timestamp) {
+    Footprint written = fence.writes.getUnion();
     if (!fence.isDecided()) {
-      if (timestamp == End.UNKNOWN_TIMESTAMP) {
-        history.recordUnknownCommits();
-        cuts.abandonCuts(fence.writes, fence.remoteTables);
-      }
-      clock.recordCommit(timestamp, fence.writes.getUnion().buckets());
+      clock.observeTimestamp(timestamp);
       // From now on every statement waits for all parts, so the commit's own duration is harmless.
       history
           .beginCommit(
-              fence.writes.getUnion(),
-              fence.remoteTables,
-              fence.writes.remoteBuckets,
-              fence.writes.commitStartTime)
+              written, fence.remoteTables, fence.writes.remoteBuckets, fence.writes.commitStartTime)
           .finish();
       fence.recordDecision(timestamp);
       if (fence.getName().isOneRound()) {
         rememberCommit(fence.getName().transactionId(), timestamp);
       }
     }
-    return cuts.isHoldingCommits()
-        ? cuts.awaitTurn(fence.writes, fence.remoteTables, fence.getTimestamp())
-        : PASSED;
+    return cuts.awaitTurn(fence.writes, fence.remoteTables, fence.getTimestamp())
+        .thenCompose(_ -> publishTimestamp(fence.getTimestamp(), written.buckets()));
   }
 
   public void removeFence(Fence fence) {
@@ -212,22 +226,32 @@ public final class ShardIsolation {
   }
 
   /**
-   * Chooses the timestamp of the transaction of {@code request}, and runs {@code commit} in its
-   * turn. A successful reply has the timestamp.
+   * Issues the timestamp of a PostgreSQL transaction whose statements have all run, and passes it
+   * to {@code sender} in its turn. A successful reply has the timestamp.
+   *
+   * @param decisions the requests of the cross-shard transactions that the commit decides
    */
-  public CompletableFuture<ShardReply> commitDecision(
-      End request, WriteSet writes, Supplier<CompletableFuture<ShardReply>> commit) {
+  public CompletableFuture<ShardReply> commit(
+      WriteSet writes, List<End> decisions, LongFunction<CompletableFuture<ShardReply>> sender) {
+    Footprint written = writes.getUnion();
+    if (decisions.isEmpty()) {
+      Commit entry = beginLocalCommit(written);
+      return awaitCommitStart(written.tables())
+          .thenCompose(_ -> sendCommit(entry, clock.issueTimestamp(), written, sender));
+    }
     writes.commitStartTime = history.getTime();
-    return awaitCommitStart(writes.getUnion().tables())
+    writes.remoteBuckets =
+        decisions.stream().map(End::remoteBuckets).reduce(BucketSet.EMPTY, BucketSet::union);
+    TableSet remoteTables =
+        decisions.stream().map(End::remoteTables).reduce(TableSet.EMPTY, TableSet::union);
+    return awaitCommitStart(written.tables())
         .thenCompose(
             _ -> {
-              clock.observeTimestamp(request.timestamp());
-              writes.remoteBuckets = request.remoteBuckets();
-              var decision =
-                  new PendingDecision(writes, request.remoteTables(), clock.issueTimestamp());
-              pendingDecisions.put(request.transactionId(), decision);
-              return cuts.awaitTurn(writes, decision.remoteTables, decision.timestamp)
-                  .thenCompose(_ -> sendDecision(request.transactionId(), decision, commit));
+              decisions.forEach(request -> clock.observeTimestamp(request.timestamp()));
+              var decision = new PendingDecision(writes, remoteTables, clock.issueTimestamp());
+              decisions.forEach(request -> pendingDecisions.put(request.transactionId(), decision));
+              return cuts.awaitTurn(writes, remoteTables, decision.timestamp)
+                  .thenCompose(_ -> sendDecision(decisions, decision, sender));
             });
   }
 
@@ -236,13 +260,13 @@ public final class ShardIsolation {
    * minTimestamp}, unless it already has its timestamp.
    *
    * @param isOpen whether the transaction can still commit on this shard
-   * @param decisionReader tells whether the decision row of an ended transaction exists
+   * @param decisionReader returns the timestamp in an ended transaction's decision row, if any
    */
   public CompletableFuture<Decision> answerInquiry(
       TransactionId id,
       long minTimestamp,
       BooleanSupplier isOpen,
-      Supplier<CompletableFuture<Boolean>> decisionReader) {
+      Supplier<CompletableFuture<OptionalLong>> decisionReader) {
     for (Fence fence : fences) {
       if (fence.getName().isOneRound() && fence.getName().transactionId().equals(id)) {
         return completedFuture(fence.describePart());
@@ -254,8 +278,9 @@ public final class ShardIsolation {
           ? pending.end.thenCompose(_ -> answerInquiry(id, minTimestamp, isOpen, decisionReader))
           : completedFuture(new Decision(Outcome.UNDECIDED, pending.timestamp));
     }
-    if (recentTimestamps.containsKey(id)) {
-      return completedFuture(new Decision(Outcome.COMMITTED, findTimestamp(id)));
+    Long recentTimestamp = recentTimestamps.get(id);
+    if (recentTimestamp != null) {
+      return completedFuture(new Decision(Outcome.COMMITTED, recentTimestamp));
     }
     if (isOpen.getAsBoolean()) {
       clock.observeTimestamp(minTimestamp);
@@ -264,15 +289,10 @@ public final class ShardIsolation {
     return decisionReader
         .get()
         .thenApply(
-            isCommitted ->
-                isCommitted
-                    ? new Decision(Outcome.COMMITTED, End.UNKNOWN_TIMESTAMP)
-                    : new Decision(Outcome.ROLLED_BACK, Long.MAX_VALUE));
-  }
-
-  /** Returns the timestamp of a transaction whose outcome this shard stores, if it is known. */
-  public long findTimestamp(TransactionId id) {
-    return recentTimestamps.getOrDefault(id, End.UNKNOWN_TIMESTAMP);
+            timestamp ->
+                timestamp.isPresent()
+                    ? new Decision(Outcome.COMMITTED, timestamp.getAsLong())
+                    : Decision.ROLLBACK);
   }
 
   /** Returns the cut if a statement with {@code footprint} can read it. */
@@ -371,35 +391,55 @@ public final class ShardIsolation {
   }
 
   private CompletableFuture<ShardReply> sendDecision(
-      TransactionId id, PendingDecision decision, Supplier<CompletableFuture<ShardReply>> commit) {
+      List<End> requests,
+      PendingDecision decision,
+      LongFunction<CompletableFuture<ShardReply>> sender) {
     decision.isSent = true;
+    WriteSet writes = decision.writes;
     Commit entry =
         history.beginCommit(
-            decision.writes.getUnion(),
-            decision.remoteTables,
-            decision.writes.remoteBuckets,
-            decision.writes.commitStartTime);
-    entry.setMayBeVisible(true);
-    clock.recordCommit(decision.timestamp, decision.writes.getUnion().buckets());
-    return commit
-        .get()
+            writes.getUnion(), decision.remoteTables, writes.remoteBuckets, writes.commitStartTime);
+    return sendCommit(entry, decision.timestamp, writes.getUnion(), sender)
         .thenApply(
             reply -> {
-              entry.finish();
-              pendingDecisions.remove(id);
-              if (reply instanceof Completed) {
-                rememberCommit(id, decision.timestamp);
+              for (End request : requests) {
+                pendingDecisions.remove(request.transactionId());
+                if (reply instanceof Completed) {
+                  rememberCommit(request.transactionId(), decision.timestamp);
+                }
               }
               decision.end.complete(null);
-              return reply instanceof Completed completed
-                  ? completed.withTimestamp(decision.timestamp)
-                  : reply;
+              return reply;
             });
   }
 
-  private Fence addFence(
-      PreparedName name, WriteSet writes, TableSet remoteTables, long partTimestamp) {
-    var fence = new Fence(host, clock::getLastTimestamp, name, writes, remoteTables, partTimestamp);
+  private CompletableFuture<ShardReply> sendCommit(
+      Commit entry,
+      long timestamp,
+      Footprint written,
+      LongFunction<CompletableFuture<ShardReply>> sender) {
+    entry.setMayBeVisible(true);
+    return publishTimestamp(timestamp, written.buckets())
+        .thenCompose(sender::apply)
+        .whenComplete((_, _) -> entry.finish())
+        .thenApply(
+            reply ->
+                reply instanceof Completed completed ? completed.withTimestamp(timestamp) : reply);
+  }
+
+  /** Completes with {@code timestamp} when PostgreSQL may get its commit. */
+  private CompletableFuture<Long> publishTimestamp(long timestamp, BucketSet writtenBuckets) {
+    return ceiling
+        .awaitCoverage(timestamp)
+        .thenApply(
+            _ -> {
+              clock.recordCommit(timestamp, writtenBuckets);
+              return timestamp;
+            });
+  }
+
+  private Fence addFence(PreparedName name, WriteSet writes, TableSet remoteTables) {
+    var fence = new Fence(host, clock::getLastTimestamp, name, writes, remoteTables);
     fences.add(fence);
     return fence;
   }

@@ -40,6 +40,11 @@ public final class WriteSet {
     extendUnion(footprint);
   }
 
+  /** Adds the rows of a transaction that commits together with this one. */
+  public void addAll(WriteSet other) {
+    other.listFootprints().forEach(this::addRows);
+  }
+
   /** Returns at most {@link #MAX_FOOTPRINT_COUNT} footprints that cover all added rows. */
   public List<Footprint> listFootprints() {
     return hasLockedRows ? List.of(getUnion()) : List.copyOf(footprints);

@@ -1,9 +1,12 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.backend.BackendProfile;
+import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.ownership.Ownership.Release;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.RoutingTable;
@@ -34,12 +37,17 @@ final class MovePeers {
 
   record CheckImport(MoveAttempt attempt, long batchCount) {}
 
+  /** {@code timestamp} is above those of all commits on the buckets. */
+  record Activate(Release release, long timestamp) {}
+
   record WarmTarget(int shardId, List<BackendProfile> profiles) {}
 
+  private final ShardRuntime runtime;
   private final AgentContext agent;
 
-  MovePeers(AgentContext agent) {
-    this.agent = agent;
+  MovePeers(ShardRuntime runtime) {
+    this.runtime = runtime;
+    agent = runtime.getAgent();
   }
 
   ShardDatabase getDatabase(int shardId) {
@@ -76,7 +84,9 @@ final class MovePeers {
 
   /** Returns whether the target has confirmed that it activated the buckets. */
   boolean tryActivate(Release release) {
-    return tryCallAgent(release.attempt().targetShardId(), ACTIVATE, release);
+    ShardClock clock = runtime.getService(ShardIsolation.class).getClock();
+    var request = new Activate(release, runtime.callOnLoop(clock::issueTimestamp));
+    return tryCallAgent(release.attempt().targetShardId(), ACTIVATE, request);
   }
 
   /** Returns whether the source has confirmed that the attempt can never release. */

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.durability.CommitMarker;
+import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.ownership.Ownership.Release;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -50,7 +51,7 @@ public final class ShardMoves {
     this.runtime = runtime;
     this.scheduler = scheduler;
     store = new OwnershipStore(runtime);
-    peers = new MovePeers(runtime.getAgent());
+    peers = new MovePeers(runtime);
     cleaner = new RowCleaner(runtime, store, scheduler);
     ddlHold = new DdlHold(runtime);
   }
@@ -93,8 +94,9 @@ public final class ShardMoves {
             })
         .registerMethod(
             MovePeers.ACTIVATE,
-            Release.class,
-            release -> shards.apply(release.attempt().targetShardId()).activateBuckets(release))
+            MovePeers.Activate.class,
+            request ->
+                shards.apply(request.release().attempt().targetShardId()).activateBuckets(request))
         .registerMethod(
             MovePeers.IS_ABANDONED,
             MoveAttempt.class,
@@ -256,9 +258,13 @@ public final class ShardMoves {
     }
   }
 
-  private synchronized boolean activateBuckets(Release release) throws SQLException {
+  private synchronized boolean activateBuckets(MovePeers.Activate request) throws SQLException {
+    Release release = request.release();
     if (store.getOwnership().imports().contains(release.attempt())) {
       checkImport(release.attempt(), release.batchCount());
+      ShardIsolation isolation = runtime.getService(ShardIsolation.class);
+      runtime.awaitOnLoop(
+          () -> isolation.admitRelease(request.timestamp(), release.attempt().buckets()));
     }
     return store
         .applyTransition(ownership -> ownership.activateBuckets(release))

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.recovery;
 
 import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -10,7 +11,6 @@ import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
-import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.PreparedTransactions;
 import io.kiloshard.core.shard.TransactionId;
@@ -44,7 +44,7 @@ final class AgentRecoveryCluster implements RecoveryCluster {
 
   private record Part(int shardId, TransactionId transactionId) {}
 
-  private record Outcome(PartState state, long commitCounter) {}
+  private record Outcome(Decision decision, long commitCounter) {}
 
   private final AgentContext agent;
 
@@ -57,7 +57,7 @@ final class AgentRecoveryCluster implements RecoveryCluster {
   }
 
   @Override
-  public PartState resolvePart(int shardId, TransactionId id) {
+  public Decision resolvePart(int shardId, TransactionId id) {
     Outcome outcome =
         agent
             .getControlClient()
@@ -68,7 +68,7 @@ final class AgentRecoveryCluster implements RecoveryCluster {
                 Outcome.class,
                 CALL_TIMEOUT);
     agent.getPartnerCounters().addCounter(shardId, outcome.commitCounter());
-    return outcome.state();
+    return outcome.decision();
   }
 
   @Override
@@ -148,10 +148,10 @@ final class AgentRecoveryCluster implements RecoveryCluster {
 
   private Outcome resolveLocally(Part part) {
     ShardRuntime shard = agent.getShard(part.shardId());
-    PartState state =
+    Decision decision =
         shard.getService(TransactionControl.class).resolveTransaction(part.transactionId());
     shard.confirmPrimary();
-    return new Outcome(state, shard.getService(CommitCounter.class).getValue());
+    return new Outcome(decision, shard.getService(CommitCounter.class).getValue());
   }
 
   private PreparedTransactions listLocalPrepared() {

@@ -1,9 +1,10 @@
 package io.kiloshard.agent.recovery;
 
+import io.kiloshard.agent.isolation.Decision;
+import io.kiloshard.agent.isolation.Decision.Outcome;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.runtime.TransactionControl.PreparedTransaction;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import java.time.Duration;
 import java.util.List;
@@ -61,21 +62,23 @@ public final class OrphanResolver {
     }
   }
 
-  /** Returns whether the transaction has committed. One conclusive part is enough. */
-  private boolean resolveOutcome(PreparedName name) {
+  /** Returns the final outcome. One conclusive part is enough. */
+  private Decision resolveOutcome(PreparedName name) {
     SqlException failure = null;
+    long highestProposal = name.proposal();
     List<Integer> shardIds =
         name.decisionShardIds().stream().filter(shardId -> !cluster.isRemoved(shardId)).toList();
     for (int shardId : shardIds) {
       try {
         // A part that has been asked can no longer be withdrawn.
-        PartState state =
+        Decision part =
             shardId == ownShardId && name.isOneRound()
-                ? PartState.PREPARED
+                ? new Decision(Outcome.PREPARED, name.proposal())
                 : cluster.resolvePart(shardId, name.transactionId());
-        if (state != PartState.PREPARED) {
-          return state == PartState.COMMITTED;
+        if (part.outcome() != Outcome.PREPARED) {
+          return part;
         }
+        highestProposal = Math.max(highestProposal, part.timestamp());
       } catch (SqlException e) {
         failure = e;
       }
@@ -85,14 +88,19 @@ public final class OrphanResolver {
     }
     // A shard is removed only once it has no open part, and no prepared part names it. Its part of
     // this transaction therefore never prepared or committed.
-    return shardIds.size() == name.decisionShardIds().size();
+    return shardIds.size() == name.decisionShardIds().size()
+        ? new Decision(Outcome.COMMITTED, highestProposal)
+        : Decision.ROLLBACK;
   }
 
   private void resolveOrphan(PreparedName name) {
     try {
-      boolean committed = resolveOutcome(name);
-      transactions.finishPrepared(name, committed);
-      LOG.info("Resolved the orphaned transaction {}: {}", name, committed ? "commit" : "rollback");
+      Decision decision = resolveOutcome(name);
+      transactions.finishPrepared(name, decision);
+      LOG.info(
+          "Resolved the orphaned transaction {}: {}",
+          name,
+          decision.outcome() == Outcome.COMMITTED ? "commit" : "rollback");
     } catch (SqlException e) {
       LOG.debug("Cannot resolve {} yet: {}", name, e.getMessage());
     } finally {

@@ -1,6 +1,6 @@
 package io.kiloshard.agent.recovery;
 
-import io.kiloshard.core.shard.PartState;
+import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;
 import java.sql.SQLException;
@@ -16,7 +16,7 @@ public interface RecoveryCluster {
   record Horizon(long epoch, long mark) {}
 
   /** Ends the transaction on a decision shard if it is open there, then returns its state. */
-  PartState resolvePart(int shardId, TransactionId id);
+  Decision resolvePart(int shardId, TransactionId id);
 
   /** Tests whether the shard has left the cluster for good. */
   boolean isRemoved(int shardId);

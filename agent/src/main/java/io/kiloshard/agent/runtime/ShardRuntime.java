@@ -201,6 +201,16 @@ public final class ShardRuntime {
     }
   }
 
+  /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
+  public void restartOnFailure(CompletableFuture<?> step) {
+    step.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            restart(SqlException.from(failure).getMessage());
+          }
+        });
+  }
+
   /** Blocks until the runtime has closed. */
   public void waitUntilClosed() {
     closeReason.join();

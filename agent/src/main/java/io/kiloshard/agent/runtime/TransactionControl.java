@@ -1,8 +1,8 @@
 package io.kiloshard.agent.runtime;
 
+import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.OldTransactions;
-import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
@@ -62,11 +62,11 @@ public interface TransactionControl {
 
   List<PreparedTransaction> listPrepared();
 
-  /** Ends the transaction if it is open, then returns its state. */
-  PartState resolveTransaction(TransactionId id);
+  /** Ends the transaction if it is open, then returns its state, which is never UNDECIDED. */
+  Decision resolveTransaction(TransactionId id);
 
   /** Returns once the transaction is no longer prepared. */
-  void finishPrepared(PreparedName name, boolean commit);
+  void finishPrepared(PreparedName name, Decision decision);
 
   /**
    * Ends a transaction's wait with {@code error}. A statement or fetch of a transaction block fails

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class SchemaMigrator {
   static final int OLDEST_VERSION = 2;
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   private SchemaMigrator() {}
 

@@ -19,6 +19,7 @@ import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.batch.BatchQueues;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.cache.PageCache;
+import io.kiloshard.agent.commit.CommitPipeline;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.durability.CommitWitness;
@@ -133,6 +134,7 @@ public final class ShardExecutor {
             pool,
             new CatalogBarrier(runtime, pool, pageCache),
             commitCounter,
+            new CommitPipeline(runtime, pool, commitCounter),
             witness,
             requests,
             new RowQueues(
@@ -147,7 +149,9 @@ public final class ShardExecutor {
             BatchSizer.start(runtime, metrics),
             pacer,
             CommitObserver.create(runtime, pageCache),
-            new ShardIsolation(new RuntimeIsolationHost(runtime, pool), new ShardClock(() -> 0, 1)),
+            new ShardIsolation(
+                new RuntimeIsolationHost(runtime, pool),
+                new ShardClock(() -> 0, runtime.withConnection(RuntimeIsolationHost::loadCeiling))),
             new DeferrableTables(),
             new CompletableFuture<>());
     ShardExecutor executor =
@@ -158,6 +162,7 @@ public final class ShardExecutor {
     runtime.putService(TransactionControl.class, executor.transactions);
     runtime.putService(TransactionTable.class, executor.transactions);
     runtime.putService(ShardExecutor.class, executor);
+    runtime.putService(ShardIsolation.class, resources.isolation());
     runtime.putService(CommitCounter.class, commitCounter);
     runtime.putService(EntryFence.class, executor.entryFence);
     CommitMarker.start(runtime, commitCounter);
@@ -375,7 +380,7 @@ public final class ShardExecutor {
       ShardRequest request, Consumer<ShardReply> replySink) {
     return reply -> {
       CompletableFuture<Void> flush =
-          transactions.getAsynchronousCommits().findPendingFlush(request, reply);
+          shard.commits().getAsynchronousCommits().findPendingFlush(request, reply);
       if (flush == null) {
         replySink.accept(reply);
       } else {
@@ -474,7 +479,7 @@ public final class ShardExecutor {
     if (!entryFence.admitStatement(statement)) {
       return;
     }
-    if (!statement.isBatchable() || !escrow.admitToBatch(statement)) {
+    if (!statement.isBatchable() || mayDeferChecks(statement) || !escrow.admitToBatch(statement)) {
       transactions.executeAlone(statement);
     } else if (statement.mayWrite()) {
       Footprint written = statement.getWrittenFootprint();
@@ -484,6 +489,15 @@ public final class ShardExecutor {
     } else {
       batchQueues.addStatement(statement);
     }
+  }
+
+  /** A cascade can reach a table with deferred checks, which must precede the timestamp. */
+  private boolean mayDeferChecks(PendingStatement statement) {
+    return statement.mayWrite()
+        && shard
+            .deferrableTables()
+            .find(shard.runtime().getCatalog())
+            .intersects(statement.profile.writtenTables);
   }
 
   private void addBatchedWrite(PendingStatement statement, Footprint written) {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.agent.commit.PreparedFootprints;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;

@@ -4,19 +4,17 @@ import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.RequestRegistry;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.ShardIsolation;
-import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.End;
-import io.kiloshard.core.shard.ShardRequest.Step;
-import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +31,8 @@ public final class PartTable<T extends TransactionPart> {
 
     long getCommitCounter();
 
-    /** Tells whether the shard has a decision row for transaction {@code id}. */
-    CompletableFuture<Boolean> readDecision(TransactionId id);
+    /** Returns the timestamp in the shard's decision row for transaction {@code id}, if any. */
+    CompletableFuture<OptionalLong> readDecision(TransactionId id);
 
     void scheduleTask(Runnable task, long delayMillis);
 
@@ -92,21 +90,7 @@ public final class PartTable<T extends TransactionPart> {
 
   /** Finishes a prepared part with the answer to an inquiry. */
   public void applyDecision(PreparedName name, Decision decision) {
-    Step step =
-        decision.outcome() == Decision.Outcome.COMMITTED
-            ? Step.COMMIT_PREPARED
-            : Step.ROLLBACK_PREPARED;
-    runStep(
-        createInternalRequest(),
-        new End(
-            shardId,
-            step,
-            name.transactionId(),
-            name.decisionShardIds(),
-            decision.timestamp(),
-            TableSet.ALL,
-            BucketSet.ALL,
-            Map.of()));
+    runStep(createInternalRequest(), decision.createEndRequest(shardId, name));
   }
 
   PendingRequest createInternalRequest() {
@@ -127,15 +111,13 @@ public final class PartTable<T extends TransactionPart> {
           request.completeWithReply(Completed.ofCommand("ROLLBACK", 0));
       case RESOLVE, WITHDRAW ->
           host.readDecision(end.transactionId())
-              .thenApply(isCommitted -> isCommitted ? PartState.COMMITTED : PartState.ABSENT)
               .whenComplete(
-                  (state, failure) ->
+                  (timestamp, failure) ->
                       request.completeWithReply(
                           failure != null
                               ? new NotExecuted(Reason.UNAVAILABLE)
-                              : state.createReply(
-                                  host.getCommitCounter(),
-                                  isolation.findTimestamp(end.transactionId()))));
+                              : (timestamp.isPresent() ? PartState.COMMITTED : PartState.ABSENT)
+                                  .createReply(host.getCommitCounter(), timestamp.orElse(0))));
     }
   }
 }

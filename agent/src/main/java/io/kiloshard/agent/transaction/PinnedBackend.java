@@ -9,13 +9,12 @@ import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.backend.SettingCommands;
-import io.kiloshard.agent.durability.CommitCounter;
-import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.agent.commit.AsynchronousCommits;
+import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
 import io.kiloshard.agent.pacing.ReportQueue;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
-import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.QueryIds;
@@ -33,9 +32,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,23 +42,13 @@ import org.jspecify.annotations.Nullable;
  * one operation at a time. Confined to the event loop.
  */
 final class PinnedBackend {
-  private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
   private static final List<ShardStatement> BEGIN_BY_ISOLATION =
       Arrays.stream(Isolation.values())
           .map(level -> Command.createStatement("BEGIN ISOLATION LEVEL " + level.toSql()))
           .toList();
   private static final ShardStatement SET_REPEATABLE_READ =
       Command.createStatement("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-  private static final ShardStatement SKIP_FLUSH =
-      Command.createStatement("SET LOCAL synchronous_commit = off");
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
-
-  /**
-   * Makes the commit flush. Most {@code nextval} calls rely on a WAL record of another transaction,
-   * and the commit that stores their value on another shard does not flush that record.
-   */
-  static final ShardStatement WRITE_WAL =
-      Command.createStatement(InternalCall.createSql("write_wal()"));
 
   private static final String PARALLEL_WORKERS = "max_parallel_workers";
 
@@ -260,24 +249,20 @@ final class PinnedBackend {
     }
   }
 
-  /**
-   * Runs {@code preceding}, {@code mark} and then {@code end}, which is COMMIT or PREPARE
-   * TRANSACTION, and releases the backend. It is never cancelled. A failure means that the
-   * transaction has been rolled back.
-   */
-  CompletableFuture<ShardReply> commit(List<Command> preceding, Command mark, Command end) {
-    var commands = new ArrayList<>(preceding);
-    commands.add(mark);
-    commands.add(end);
-    return runLastExchange(commands).thenApply(error -> createCommitReply(error, mark, end));
-  }
-
-  /** The same for COMMIT, whose locks are released before its WAL is flushed. */
-  CompletableFuture<ShardReply> commitAsynchronously(
-      Command mark, Command end, AsynchronousCommits commits, WriteSet writes) {
-    return commits
-        .runCommit(writes, () -> runLastExchange(List.of(new Command(SKIP_FLUSH), mark, end)))
-        .thenApply(error -> createCommitReply(error, mark, end));
+  /** Passes the transaction to a step of the commit pipeline, and releases the backend after it. */
+  CompletableFuture<ShardReply> endTransaction(
+      Function<OpenTransaction, CompletableFuture<ShardReply>> step) {
+    if (lease == null || !lease.backend().isInValidTransaction()) {
+      return rollback().thenApply(_ -> new Failed(Transaction.createUnknownError()));
+    }
+    long startNanos = System.nanoTime();
+    return step.apply(
+        new OpenTransaction(
+            lease.backend(),
+            () -> {
+              shard.metrics().recordLatency(System.nanoTime() - startNanos);
+              return rollback();
+            }));
   }
 
   /** Rolls back the transaction block if there is one, and releases the backend. */
@@ -298,7 +283,7 @@ final class PinnedBackend {
         // No reset removes the custom parameters that a refused function definition has named.
         backend.retire();
       }
-      idle = backend.runCommands(List.of(new Command(ROLLBACK)));
+      idle = backend.rollBack();
     }
     if (needsReset && !backend.isRetired()) {
       idle = idle.thenCompose(_ -> backend.resetSession());
@@ -333,32 +318,6 @@ final class PinnedBackend {
             && !backend.getSettings().getValues().containsKey("default_transaction_isolation")
         ? BEGIN
         : BEGIN_BY_ISOLATION.get(isolation.ordinal());
-  }
-
-  private CompletableFuture<Optional<SqlException>> runLastExchange(List<Command> commands) {
-    if (lease == null || !lease.backend().isInValidTransaction()) {
-      return rollback().thenApply(_ -> Optional.of(Transaction.createUnknownError()));
-    }
-    long startNanos = System.nanoTime();
-    return lease
-        .backend()
-        .runExchange(commands)
-        .thenCompose(
-            outcome -> {
-              shard.metrics().recordLatency(System.nanoTime() - startNanos);
-              return rollback().thenApply(_ -> Optional.ofNullable(outcome.error()));
-            });
-  }
-
-  private ShardReply createCommitReply(Optional<SqlException> error, Command mark, Command end) {
-    if (error.isPresent()) {
-      return new Failed(error.get());
-    }
-    CommitCounter counter = shard.commitCounter();
-    String commandTag = end.getCommandTag();
-    return Completed.ofCommand(
-        commandTag,
-        commandTag.equals("COMMIT") ? counter.recordCommit(mark) : counter.recordPrepare(mark));
   }
 
   private boolean isLockBeforeImport(PendingStatement statement) {
@@ -429,7 +388,7 @@ final class PinnedBackend {
     isReport = statement.isReport;
     needsReset |= statement.profile.mayChangeSession;
     if (statement.profile.callsNextval && statement.getAccess() == Access.WRITE) {
-      commands.add(new Command(WRITE_WAL));
+      commands.add(new Command(AsynchronousCommits.WRITE_WAL));
     }
     if (statement.isReport
         && !statement.request.settings().getValues().containsKey(PARALLEL_WORKERS)) {

@@ -4,8 +4,10 @@ import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TransactionId;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -13,7 +15,11 @@ import java.util.concurrent.TimeUnit;
 record RuntimePartHost(ShardResources shard) implements PartTable.Host {
   private static final ShardStatement SELECT_DECISION =
       Command.createStatement(
-          "SELECT FROM kiloshard.decisions WHERE $1 = ANY (transaction_ids) LIMIT 1");
+          """
+          SELECT coalesce(timestamps[pg_catalog.array_position(transaction_ids, $1::uuid)], %d)
+            FROM kiloshard.decisions WHERE $1::uuid = ANY (transaction_ids) LIMIT 1
+          """
+              .formatted(PreparedName.VERSION_1_TIMESTAMP));
 
   @Override
   public boolean isOpen() {
@@ -31,12 +37,16 @@ record RuntimePartHost(ShardResources shard) implements PartTable.Host {
   }
 
   @Override
-  public CompletableFuture<Boolean> readDecision(TransactionId id) {
+  public CompletableFuture<OptionalLong> readDecision(TransactionId id) {
     var query = new Command(SELECT_DECISION, Parameters.ofText(id.toString()));
     return shard
         .pool()
         .runReserved(BackendPool.SUPERUSER_SETTINGS, query)
-        .thenApply(_ -> query.getRows().rowCount() > 0);
+        .thenApply(
+            _ ->
+                query.getRows().rowCount() == 0
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(Long.parseLong(query.getFirstValue())));
   }
 
   @Override

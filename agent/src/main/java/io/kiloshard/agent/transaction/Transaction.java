@@ -9,7 +9,8 @@ import io.kiloshard.agent.admission.RowQueues.Turn;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.cache.ReplyFence;
-import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.commit.AsynchronousCommits;
+import io.kiloshard.agent.commit.CommitPipeline;
 import io.kiloshard.agent.escrow.EscrowPart;
 import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
@@ -33,7 +34,6 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
@@ -53,13 +53,9 @@ import org.jspecify.annotations.Nullable;
  * open nor prepared. Confined to the event loop.
  */
 public final class Transaction extends TransactionPart {
-  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
-
   final Object origin;
 
   private final ShardResources shard;
-  private final PreparedFinisher finisher;
-  private final AsynchronousCommits asynchronousCommits;
   private final TableDrains tableDrains;
   private final PinnedBackend backend;
   private final SessionLockHolder sessionLock;
@@ -92,8 +88,6 @@ public final class Transaction extends TransactionPart {
   Transaction(
       ShardResources shard,
       PartTable<Transaction> table,
-      PreparedFinisher finisher,
-      AsynchronousCommits asynchronousCommits,
       ShardEscrow shardEscrow,
       TableDrains tableDrains,
       SharedSessionLocks sharedLocks,
@@ -102,8 +96,6 @@ public final class Transaction extends TransactionPart {
     super(table, id);
     this.tableDrains = tableDrains;
     this.shard = shard;
-    this.finisher = finisher;
-    this.asynchronousCommits = asynchronousCommits;
     this.origin = origin;
 
     backend = new PinnedBackend(shard);
@@ -244,7 +236,7 @@ public final class Transaction extends TransactionPart {
                   : reply;
           if (statement.needsCommit() && validReply instanceof Completed result) {
             shard.restartOnFailure(
-                checkConstraints(statement, /* isAwaited= */ false)
+                checkConstraints(statement)
                     .thenCompose(error -> probeWaiters(statement).thenApply(_ -> error))
                     .thenAccept(
                         error -> {
@@ -268,11 +260,12 @@ public final class Transaction extends TransactionPart {
                 reply ->
                     reply instanceof Completed commit
                         ? new Completed(
-                            result.rows(),
-                            result.commandTag(),
-                            0,
-                            result.notices(),
-                            commit.commitCounter())
+                                result.rows(),
+                                result.commandTag(),
+                                0,
+                                result.notices(),
+                                commit.commitCounter())
+                            .withTimestamp(commit.timestamp())
                         : reply));
   }
 
@@ -335,7 +328,7 @@ public final class Transaction extends TransactionPart {
 
   private CompletableFuture<@Nullable SqlException> lockAndCheck(PendingRequest request, End end) {
     if (!escrow.isUsed()) {
-      return checkConstraints(request, end);
+      return checkConstraints(request);
     }
     boolean allowsGroup =
         end.step() != Step.PREPARE && end.decisionShardIds().contains(end.shardId());
@@ -344,34 +337,21 @@ public final class Transaction extends TransactionPart {
         .thenCompose(
             error ->
                 error == null && request.abortError == null
-                    ? checkConstraints(request, end)
+                    ? checkConstraints(request)
                     : CompletableFuture.completedFuture(error));
   }
 
   /**
-   * Runs the deferred checks, which can wait for locks, before a step that others wait for or that
-   * could not be cancelled.
+   * Runs the deferred checks before the transaction gets its timestamp. They can wait for locks and
+   * read later commits, and the commit itself cannot be cancelled.
    */
-  private CompletableFuture<@Nullable SqlException> checkConstraints(
-      PendingRequest request, End end) {
-    return checkConstraints(
-        request,
-        end.step() == Step.LOCK_RESERVATIONS
-            || (end.step() == Step.COMMIT && commitsAsynchronously)
-            || end.step() == Step.COMMIT_WITH_DECISION
-            || (end.step() == Step.PREPARE && end.getPreparedName().isOneRound()));
-  }
-
-  private CompletableFuture<@Nullable SqlException> checkConstraints(
-      PendingRequest request, boolean isAwaited) {
+  private CompletableFuture<@Nullable SqlException> checkConstraints(PendingRequest request) {
     boolean hasChecks =
         shard
             .deferrableTables()
             .find(shard.runtime().getCatalog())
             .intersects(writes.getUnion().tables());
-    boolean needsCheck =
-        !hasCheckedConstraints
-            && (isAwaited ? hasChecks || changesCatalog : hasChecks && !changesCatalog);
+    boolean needsCheck = !hasCheckedConstraints && (hasChecks || changesCatalog);
     hasCheckedConstraints |= needsCheck;
     return needsCheck
         ? backend
@@ -393,50 +373,53 @@ public final class Transaction extends TransactionPart {
   }
 
   @Override
-  protected CompletableFuture<ShardReply> sendCommit(@Nullable End decision) {
-    if (escrow.commitsInGroup()) {
-      return escrow.commitInGroup(decision).thenApply(this::translateErrors);
-    }
-    Command mark =
-        decision == null
-            ? CommitCounter.createMarkCommand()
-            : CommitCounter.createDecisionCommand(List.of(id), decision.partnerCounters());
-    if (commitsAsynchronously && !changesCatalog && !escrow.isUsed()) {
-      // Without marks, the page cache would hold the next holder's reply until this commit has
-      // ended.
-      CompletableFuture<Void> marked =
-          decision == null ? shard.writes().markPending(id, _ -> false) : CompletableFuture.allOf();
-      return marked
-          .thenCompose(
-              _ ->
-                  backend.commitAsynchronously(
-                      mark, new Command(COMMIT), asynchronousCommits, writes))
-          .thenApply(this::translateErrors);
-    }
-    return runCommit(() -> backend.commit(List.of(), mark, new Command(COMMIT)))
+  protected CompletableFuture<ShardReply> runCommit(List<End> decisions) {
+    return (escrow.commitsInGroup()
+            ? escrow.commitInGroup(writes, decisions)
+            : super.runCommit(decisions))
         .thenApply(this::translateErrors);
+  }
+
+  @Override
+  protected CompletableFuture<ShardReply> sendCommit(long timestamp, List<End> decisions) {
+    CommitPipeline commits = shard.commits();
+    if (!commitsAsynchronously || changesCatalog || escrow.isUsed()) {
+      return publishCommit(
+          timestamp,
+          () -> backend.endTransaction(open -> commits.commit(open, timestamp, decisions)));
+    }
+    // Without marks, the page cache would hold the next holder's reply until this commit has ended.
+    CompletableFuture<Void> marked =
+        decisions.isEmpty()
+            ? shard.writes().markPending(id, _ -> false)
+            : CompletableFuture.allOf();
+    return marked.thenCompose(
+        _ ->
+            backend.endTransaction(
+                open -> commits.commitAsynchronously(open, timestamp, decisions, writes)));
   }
 
   @Override
   protected CompletableFuture<ShardReply> sendPrepare(PreparedName name) {
     return backend
-        .commit(
-            PreparedFootprints.createCommand(writes.listFootprints()).stream().toList(),
-            CommitCounter.createMarkCommand(),
-            Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))
+        .endTransaction(open -> shard.commits().prepare(open, name, writes))
         .thenApply(this::translateErrors);
   }
 
   @Override
-  protected CompletableFuture<ShardReply> sendCommitPrepared(PreparedName name, boolean isAwaited) {
-    return runCommit(
-        () -> finisher.commitPart(name, isAwaited || isContended || needsVisibleCommit));
+  protected CompletableFuture<ShardReply> sendCommitPrepared(
+      PreparedName name, long timestamp, boolean isAwaited) {
+    boolean isUrgent = isAwaited || isContended || needsVisibleCommit;
+    return publishCommit(
+        timestamp, () -> shard.commits().commitPrepared(name, timestamp, isUrgent));
   }
 
   @Override
   protected CompletableFuture<ShardReply> sendRollbackPrepared(
       PreparedName name, boolean isWithdrawal) {
-    return isWithdrawal ? finisher.withdrawPart(name) : finisher.rollbackPart(name);
+    return isWithdrawal
+        ? shard.commits().withdrawPrepared(name)
+        : shard.commits().rollBackPrepared(name);
   }
 
   @Override
@@ -591,7 +574,11 @@ public final class Transaction extends TransactionPart {
    */
   private void sendReply(PendingRequest request, ShardReply reply, boolean mayHaveSequenceValues) {
     if (mayHaveSequenceValues && reply instanceof Completed) {
-      asynchronousCommits.flushWal().thenRun(() -> request.completeWithReply(reply));
+      shard
+          .commits()
+          .getAsynchronousCommits()
+          .flushWal()
+          .thenRun(() -> request.completeWithReply(reply));
     } else {
       request.completeWithReply(reply);
     }
@@ -631,10 +618,14 @@ public final class Transaction extends TransactionPart {
                             () -> handler.accept(reply, shard.barrier().isStale(statement)))));
   }
 
-  private CompletableFuture<ShardReply> runCommit(Supplier<CompletableFuture<ShardReply>> commit) {
-    return changesCatalog
-        ? shard.barrier().commitCatalogChange(changesSchema, commit)
-        : commit.get();
+  /** No read below the timestamp of a catalog change can be served after it. */
+  private CompletableFuture<ShardReply> publishCommit(
+      long timestamp, Supplier<CompletableFuture<ShardReply>> commit) {
+    if (!changesCatalog) {
+      return commit.get();
+    }
+    shard.isolation().getClock().raiseHorizon(timestamp);
+    return shard.barrier().commitCatalogChange(changesSchema, commit);
   }
 
   private ShardReply translateErrors(ShardReply reply) {

@@ -1,7 +1,6 @@
 package io.kiloshard.agent.transaction;
 
 import io.kiloshard.agent.admission.PendingRequest;
-import io.kiloshard.agent.isolation.CommitHistory;
 import io.kiloshard.agent.isolation.Fence;
 import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.core.error.SqlException;
@@ -15,6 +14,7 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -68,15 +68,15 @@ public abstract class TransactionPart {
   /** Makes cached pages wait for this part. No part becomes visible before that is complete. */
   protected abstract CompletableFuture<Void> markPending(End end);
 
-  /** Commits, with a decision row unless {@code decision} is null. A failure has rolled back. */
-  protected abstract CompletableFuture<ShardReply> sendCommit(@Nullable End decision);
+  /** Commits with a decision row for each of {@code decisions}. A failure has rolled back. */
+  protected abstract CompletableFuture<ShardReply> sendCommit(long timestamp, List<End> decisions);
 
   /** A failure has rolled back. */
   protected abstract CompletableFuture<ShardReply> sendPrepare(PreparedName name);
 
   /** Must store a decision row first. {@code isAwaited} tells whether the fence has waiters. */
   protected abstract CompletableFuture<ShardReply> sendCommitPrepared(
-      PreparedName name, boolean isAwaited);
+      PreparedName name, long timestamp, boolean isAwaited);
 
   /** With {@code isWithdrawal}, the commit counter must reveal a disk that lacks the rollback. */
   protected abstract CompletableFuture<ShardReply> sendRollbackPrepared(
@@ -91,6 +91,11 @@ public abstract class TransactionPart {
 
   /** Called once, when the part has ended and before its fence is removed. */
   protected abstract void releaseResources(boolean isCommitted);
+
+  /** Gives the open part its timestamp and commits it. {@code decisions} has at most its own. */
+  protected CompletableFuture<ShardReply> runCommit(List<End> decisions) {
+    return table.isolation.commit(writes, decisions, timestamp -> sendCommit(timestamp, decisions));
+  }
 
   /** Fails all requests with {@code error} and rolls back, unless the commit has begun. */
   public void abort(SqlException error) {
@@ -173,14 +178,7 @@ public abstract class TransactionPart {
   /** Commits a transaction that has no other part. */
   final CompletableFuture<ShardReply> commitLocally() {
     state = State.COMMITTING;
-    CommitHistory.Commit commit = table.isolation.beginLocalCommit(writes.getUnion());
-    return table
-        .isolation
-        .awaitCommitStart(writes.getUnion().tables())
-        .thenRun(() -> commit.setMayBeVisible(true))
-        .thenRun(() -> table.isolation.issueCommitTimestamp(writes.getUnion().buckets()))
-        .thenCompose(_ -> sendCommit(null))
-        .whenComplete((_, _) -> commit.finish());
+    return runCommit(List.of());
   }
 
   final void endWithRollback(PendingRequest request, ShardReply reply) {
@@ -247,10 +245,7 @@ public abstract class TransactionPart {
 
   private void commitDecision(PendingRequest request, End end) {
     state = State.COMMITTING;
-    endWithReply(
-        request,
-        markPending(end)
-            .thenCompose(_ -> table.isolation.commitDecision(end, writes, () -> sendCommit(end))));
+    endWithReply(request, markPending(end).thenCompose(_ -> runCommit(List.of(end))));
   }
 
   private void prepareCommit(PendingRequest request, End end) {
@@ -280,7 +275,7 @@ public abstract class TransactionPart {
             _ -> {
               newFence.markPrepared();
               newFence.allowWithdrawal(end.shardId());
-              return completed.withTimestamp(newFence.getPartTimestamp());
+              return completed.withTimestamp(newFence.getName().proposal());
             });
   }
 
@@ -301,7 +296,9 @@ public abstract class TransactionPart {
           table
               .isolation
               .awaitPreparedCommit(prepared, end.timestamp())
-              .thenCompose(_ -> sendCommitPrepared(prepared.getName(), prepared.hasWaiters())));
+              .thenCompose(
+                  timestamp ->
+                      sendCommitPrepared(prepared.getName(), timestamp, prepared.hasWaiters())));
     }
   }
 
@@ -320,7 +317,8 @@ public abstract class TransactionPart {
         && fence.getName().isOneRound()) {
       fence.preventWithdrawal();
       request.completeWithReply(
-          PartState.PREPARED.createReply(table.host.getCommitCounter(), fence.getPartTimestamp()));
+          PartState.PREPARED.createReply(
+              table.host.getCommitCounter(), fence.getName().proposal()));
     } else {
       table.replyAfterEnd(request, end);
     }

@@ -5,6 +5,7 @@ import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.escrow.ShardEscrow;
+import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.config.Setting;
@@ -12,7 +13,6 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
-import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -44,8 +44,6 @@ public final class TransactionTable implements TransactionControl {
   private final ShardResources shard;
   private final ShardEscrow escrow;
   private final Consumer<PendingStatement> autocommitRunner;
-  private final PreparedFinisher finisher;
-  private final AsynchronousCommits asynchronousCommits;
   private final PartTable<Transaction> parts;
   private final TableDrains tableDrains;
   private final SharedSessionLocks sharedLocks;
@@ -59,9 +57,7 @@ public final class TransactionTable implements TransactionControl {
     this.shard = shard;
     this.escrow = escrow;
     this.autocommitRunner = autocommitRunner;
-    finisher = new PreparedFinisher(shard);
     sharedLocks = new SharedSessionLocks(shard);
-    asynchronousCommits = new AsynchronousCommits(shard);
     parts =
         new PartTable<>(
             shard.runtime().getShardId(),
@@ -177,10 +173,6 @@ public final class TransactionTable implements TransactionControl {
     parts.runStep(request, end);
   }
 
-  public AsynchronousCommits getAsynchronousCommits() {
-    return asynchronousCommits;
-  }
-
   PartTable<Transaction> getParts() {
     return parts;
   }
@@ -221,13 +213,14 @@ public final class TransactionTable implements TransactionControl {
   }
 
   @Override
-  public PartState resolveTransaction(TransactionId id) {
-    return PartState.fromReply(runStep(Step.RESOLVE, id));
+  public Decision resolveTransaction(TransactionId id) {
+    int shardId = shard.runtime().getShardId();
+    return Decision.fromResolution(runStep(new End(shardId, Step.RESOLVE, id, shardId)));
   }
 
   @Override
-  public void finishPrepared(PreparedName name, boolean commit) {
-    runStep(commit ? Step.COMMIT_PREPARED : Step.ROLLBACK_PREPARED, name.transactionId());
+  public void finishPrepared(PreparedName name, Decision decision) {
+    runStep(decision.createEndRequest(shard.runtime().getShardId(), name));
   }
 
   @Override
@@ -251,10 +244,8 @@ public final class TransactionTable implements TransactionControl {
             () -> parts.listParts().stream().map(describer).flatMap(Optional::stream).toList());
   }
 
-  /** Blocks for a step that needs no decision shards. */
-  private Completed runStep(Step step, TransactionId id) {
-    int shardId = shard.runtime().getShardId();
-    var end = new End(shardId, step, id, shardId);
+  /** Blocks until the step has ended. */
+  private Completed runStep(End end) {
     ShardReply reply =
         shard
             .runtime()
@@ -272,15 +263,6 @@ public final class TransactionTable implements TransactionControl {
 
   private Transaction createTransaction(TransactionId id, Object origin) {
     return parts.addPart(
-        new Transaction(
-            shard,
-            parts,
-            finisher,
-            asynchronousCommits,
-            escrow,
-            tableDrains,
-            sharedLocks,
-            id,
-            origin));
+        new Transaction(shard, parts, escrow, tableDrains, sharedLocks, id, origin));
   }
 }

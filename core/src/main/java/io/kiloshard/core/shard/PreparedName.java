@@ -8,37 +8,49 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The stored name of a prepared transaction. It names the shards that know the outcome.
+ * The stored name of one prepared part of a transaction. It names the shards that know the outcome.
  *
  * @param decisionShardIds either one shard, whose COMMIT is the commit point, or all shards of a
  *     one-round commit, which has committed once each of them has prepared
+ * @param proposal the lowest timestamp at which the part may commit
  */
-public record PreparedName(TransactionId transactionId, List<Integer> decisionShardIds) {
-  /** The digit is the format version. */
-  private static final String PREFIX = "kiloshard1:";
+public record PreparedName(
+    TransactionId transactionId, List<Integer> decisionShardIds, long proposal) {
+  /**
+   * The proposal and the commit timestamp of a transaction that was prepared under format version
+   * 1, which has neither. It precedes every issued timestamp.
+   */
+  public static final long VERSION_1_TIMESTAMP = 1;
 
   private static final Pattern PATTERN =
-      Pattern.compile(PREFIX + "([0-9a-f]{32}):([0-9]{1,9}(?:,[0-9]{1,9})*)");
+      Pattern.compile(
+          "kiloshard[12]:([0-9a-f]{32}):([0-9]{1,9}(?:,[0-9]{1,9})*)(?::([12]?[0-9]{1,18}))?");
 
   /** Returns nothing for a transaction that Kiloshard did not prepare. */
   public static Optional<PreparedName> parse(String name) {
     Matcher matcher = PATTERN.matcher(name);
-    return matcher.matches()
-        ? Optional.of(
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
             new PreparedName(
                 TransactionId.parse(matcher.group(1)),
-                Arrays.stream(matcher.group(2).split(",")).map(Integer::valueOf).toList()))
-        : Optional.empty();
+                Arrays.stream(matcher.group(2).split(",")).map(Integer::valueOf).toList(),
+                matcher.group(3) == null ? VERSION_1_TIMESTAMP : Long.parseLong(matcher.group(3))))
+        .filter(parsed -> parsed.toString().equals(name));
   }
 
   public boolean isOneRound() {
     return decisionShardIds.size() > 1;
   }
 
+  /** The digit of the prefix is the format version. */
   @Override
   public String toString() {
-    return decisionShardIds.stream()
-        .map(String::valueOf)
-        .collect(Collectors.joining(",", PREFIX + transactionId + ":", ""));
+    String shardIds =
+        decisionShardIds.stream().map(String::valueOf).collect(Collectors.joining(","));
+    return proposal == VERSION_1_TIMESTAMP
+        ? "kiloshard1:" + transactionId + ":" + shardIds
+        : "kiloshard2:" + transactionId + ":" + shardIds + ":" + proposal;
   }
 }

@@ -37,8 +37,8 @@ public sealed interface ShardReply {
    * @param commandTag empty while the portal is suspended
    * @param portalId the portal that has more rows, or 0 at the end of the result
    * @param commitCounter the shard's commit counter after a durable write, or 0
-   * @param timestamp the shard's clock after PREPARE or a cut's reservation, or the commit
-   *     timestamp from a decision shard
+   * @param timestamp that of a commit, the proposal of a PREPARE, or the shard's clock after a
+   *     cut's reservation
    * @param quietNanos for a request with a {@link ReadScope}, the time since the last commit that
    *     the statement could see only partly
    * @param commitAgeNanos for a request with a {@link ReadScope}, the time since the start of the

@@ -198,16 +198,6 @@ public sealed interface ShardRequest {
       BucketSet remoteBuckets,
       Map<Integer, Long> partnerCounters)
       implements ShardRequest {
-    /** The decision shard has restarted or forgotten the timestamp. */
-    public static final long UNKNOWN_TIMESTAMP = -1;
-
-    /** Returns the commit timestamp of a one-round commit, given those of two of its parts. */
-    public static long combineTimestamps(long first, long second) {
-      return first == UNKNOWN_TIMESTAMP || second == UNKNOWN_TIMESTAMP
-          ? UNKNOWN_TIMESTAMP
-          : Math.max(first, second);
-    }
-
     /** Creates a step that assumes nothing about the transaction's other parts. */
     public End(int shardId, Step step, TransactionId transactionId, int decisionShardId) {
       this(
@@ -215,14 +205,10 @@ public sealed interface ShardRequest {
           step,
           transactionId,
           List.of(decisionShardId),
-          UNKNOWN_TIMESTAMP,
+          0,
           TableSet.ALL,
           BucketSet.ALL,
           Map.of());
-    }
-
-    public PreparedName getPreparedName() {
-      return new PreparedName(transactionId, decisionShardIds);
     }
   }
 

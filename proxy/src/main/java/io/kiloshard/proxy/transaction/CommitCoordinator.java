@@ -39,7 +39,7 @@ public final class CommitCoordinator {
   /** The commit counters of the previous step's shards, which the next step stores as a witness. */
   private final Map<Integer, Long> partnerCounters = new HashMap<>();
 
-  /** The highest clock among the prepared parts, and then the commit timestamp. */
+  /** The highest proposal of the prepared parts, and then the commit timestamp. */
   private long timestamp;
 
   public CommitCoordinator(ShardTransport transport, TransactionId transactionId, CommitPlan plan) {
@@ -148,9 +148,6 @@ public final class CommitCoordinator {
               if (replies.stream().anyMatch(reply -> hasState(reply, PartState.COMMITTED))
                   || replies.stream().allMatch(reply -> hasState(reply, PartState.PREPARED))) {
                 recordPreparedParts(replies);
-                if (!replies.stream().allMatch(reply -> hasState(reply, PartState.PREPARED))) {
-                  timestamp = End.UNKNOWN_TIMESTAMP;
-                }
                 return commitPreparedShards();
               }
               if (replies.stream().noneMatch(reply -> hasState(reply, PartState.ABSENT))) {
@@ -175,7 +172,7 @@ public final class CommitCoordinator {
   private void recordPreparedParts(List<ShardReply> replies) {
     for (int index = 0; index < replies.size(); index++) {
       if (replies.get(index) instanceof Completed part) {
-        timestamp = End.combineTimestamps(timestamp, part.timestamp());
+        timestamp = Math.max(timestamp, part.timestamp());
         partnerCounters.put(preparedShardIds.get(index), part.commitCounter());
       }
     }

@@ -265,7 +265,7 @@ class DataLossRepairTest {
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(connection, "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)");
       cluster.runCommand("shard", "remove", "shard-1");
-      var name = new PreparedName(new TransactionId(1, 1), List.of(0, 1));
+      var name = new PreparedName(new TransactionId(1, 1), List.of(0, 1), 2);
       try (Connection shard = cluster.openShardConnection("shard-0")) {
         Sql.executeSql(
             shard, "BEGIN", "INSERT INTO rates VALUES (1)", "PREPARE TRANSACTION '" + name + "'");

@@ -12,7 +12,7 @@ class CommitSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 3000);
 
   @Test
-  void endsEveryTransactionWithAllPartsOrNone() {
+  void endsEveryTransactionWithAllPartsAtOneTimestampOrNone() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       assertThat(new IsolationSimulation(seed, Defect.NONE).runCommitSchedule().violations)
           .as("seed %d", seed)
@@ -21,14 +21,24 @@ class CommitSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(from = "RESOLVE_LEAVES_TRANSACTION_OPEN")
+  @EnumSource(from = "RESOLVE_LEAVES_TRANSACTION_OPEN", to = "LOST_REPLY_COUNTS_AS_REFUSAL")
   void detectsPartialCommitWhenRuleIsBroken(Defect defect) {
+    assertViolation(defect, "committed on");
+  }
+
+  @ParameterizedTest
+  @EnumSource(from = "CEILING_NOT_STORED")
+  void detectsWrongTimestampWhenRuleIsBroken(Defect defect) {
+    assertViolation(defect, "has the timestamps");
+  }
+
+  private static void assertViolation(Defect defect, String expectedText) {
     var violations =
         IntStream.range(0, SEED_COUNT)
             .boxed()
             .flatMap(
                 seed ->
                     new IsolationSimulation(seed, defect).runCommitSchedule().violations.stream());
-    assertThat(violations.anyMatch(violation -> violation.contains("committed on"))).isTrue();
+    assertThat(violations.anyMatch(violation -> violation.contains(expectedText))).isTrue();
   }
 }

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -33,7 +34,7 @@ import java.util.stream.Collectors;
 /**
  * Runs the production code of commits, their recovery, fences and cuts in virtual time. Proxies and
  * agents pause and crash. Every outcome is checked against promise P3, and every read against P2
- * and P7.
+ * and P7. All parts must commit at one timestamp, above the commits that they may have read.
  */
 final class IsolationSimulation {
   /** A protocol rule that the simulated environment breaks, to show that the checks notice. */
@@ -47,7 +48,12 @@ final class IsolationSimulation {
     RESOLVE_LEAVES_TRANSACTION_OPEN,
     COLLECTOR_IGNORES_UNREACHABLE_SHARDS,
     NO_DECISION_ROW_OF_ONE_ROUND,
-    LOST_REPLY_COUNTS_AS_REFUSAL
+    LOST_REPLY_COUNTS_AS_REFUSAL,
+    CEILING_NOT_STORED,
+    PROPOSAL_NOT_DURABLE,
+    DECISION_IGNORES_PROPOSALS,
+    DECISION_ROW_LACKS_TIMESTAMP,
+    RESOLVER_IGNORES_OTHER_PROPOSALS
   }
 
   enum ReadKind {
@@ -75,6 +81,9 @@ final class IsolationSimulation {
 
   /** When a transaction was first acknowledged or visible on some shard. */
   private final Map<TransactionId, Long> visibleNanos = new HashMap<>();
+
+  /** At least each proposal of a transaction, and above each commit that it may have read. */
+  private final Map<TransactionId, Long> minTimestamps = new HashMap<>();
 
   private final Set<TransactionId> rolledBackIds = new HashSet<>();
   private final Map<SimulatedAgent, List<CompletableFuture<?>>> pendingCalls = new HashMap<>();
@@ -137,9 +146,14 @@ final class IsolationSimulation {
     return random.nextInt(1000) < faultsPerMille;
   }
 
-  void recordVisible(SimulatedDisk disk, TransactionId id) {
+  void recordVisible(SimulatedDisk disk, TransactionId id, long timestamp) {
     disk.visible.add(id);
+    disk.timestamps.put(id, timestamp);
     visibleNanos.putIfAbsent(id, network.getNanos());
+  }
+
+  void requireMinTimestamp(TransactionId id, long timestamp) {
+    minTimestamps.merge(id, timestamp, Math::max);
   }
 
   /** The future fails if the agent crashes before it has replied. */
@@ -219,6 +233,9 @@ final class IsolationSimulation {
   private void restartAgent(int shardId) {
     SimulatedAgent agent = agents.get(shardId);
     agent.hasCrashed = true;
+    if (random.nextBoolean()) {
+      agent.disk.ceiling = agent.disk.flushedCeiling;
+    }
     agents.set(shardId, new SimulatedAgent(this, shardId, agent.disk));
     SqlException error = createConnectionError();
     List.copyOf(pendingCalls.getOrDefault(agent, List.of()))
@@ -240,6 +257,7 @@ final class IsolationSimulation {
               && (count != write.shardIds().size() || rolledBackIds.contains(id))) {
             violations.add(id + " committed on " + count + " of " + write.shardIds());
           }
+          checkTimestamps(id);
         });
     for (SimulatedAgent agent : agents) {
       if (!agent.disk.prepared.isEmpty()
@@ -247,6 +265,20 @@ final class IsolationSimulation {
           || !agent.parts.listParts().isEmpty()) {
         violations.add("a part or a decision row remains on shard " + agent.shardId);
       }
+    }
+  }
+
+  private void checkTimestamps(TransactionId id) {
+    List<Long> timestamps =
+        agents.stream()
+            .map(agent -> agent.disk.timestamps.get(id))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    if (timestamps.size() > 1
+        || timestamps.stream().anyMatch(timestamp -> timestamp < minTimestamps.get(id))) {
+      violations.add(
+          id + " has the timestamps " + timestamps + ", with the minimum " + minTimestamps.get(id));
     }
   }
 

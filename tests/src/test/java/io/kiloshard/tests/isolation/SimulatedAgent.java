@@ -31,9 +31,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 
 /**
  * One epoch of an agent: the production {@link ShardIsolation} and {@link PartTable} over a
@@ -55,10 +57,11 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
   final SimulatedDisk disk;
   final PartTable<SimulatedPart> parts;
   final SimulatedRecovery recovery;
+  final ShardIsolation isolation;
+  final List<SimulatedPart.GroupMember> groupMembers = new ArrayList<>();
   boolean hasCrashed;
 
   private final SimulatedNetwork network;
-  private final ShardIsolation isolation;
   private final RequestRegistry requests = new RequestRegistry();
   private final List<Set<TransactionId>> snapshots = new ArrayList<>();
 
@@ -67,11 +70,22 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
     this.shardId = shardId;
     this.disk = disk;
     network = simulation.network;
-    isolation = new ShardIsolation(this, new ShardClock(() -> 0, 1));
+    // Each epoch has no physical clock, or one that is up to a second wrong.
+    long offsetNanos = network.random.nextLong(1_000_000_000);
+    LongSupplier physicalTime =
+        network.random.nextBoolean()
+            ? () -> 0
+            : () -> (1L << 55) + offsetNanos + network.getNanos();
+    isolation = new ShardIsolation(this, new ShardClock(physicalTime, disk.ceiling));
     parts = new PartTable<>(shardId, this, isolation, requests, MAX_PREPARED_COUNT);
     disk.prepared.forEach(
         (id, name) ->
-            parts.addPart(new SimulatedPart(this, id, Footprint.ALL)).inheritPrepared(name));
+            parts
+                .addPart(new SimulatedPart(this, id, Footprint.ALL))
+                .inheritPrepared(
+                    simulation.defect == Defect.PROPOSAL_NOT_DURABLE
+                        ? new PreparedName(id, name.decisionShardIds(), 1)
+                        : name));
     recovery = new SimulatedRecovery(this);
   }
 
@@ -134,8 +148,10 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
   private CompletableFuture<ShardReply> endTransaction(End end) {
     var reply = new CompletableFuture<ShardReply>();
     boolean dropsTimestamp =
-        end.step() == Step.COMMIT_PREPARED
-            && simulation.defect == Defect.NO_HOLD_OF_PREPARED_COMMITS;
+        (end.step() == Step.COMMIT_PREPARED
+                && simulation.defect == Defect.NO_HOLD_OF_PREPARED_COMMITS)
+            || (end.step() == Step.COMMIT_WITH_DECISION
+                && simulation.defect == Defect.DECISION_IGNORES_PROPOSALS);
     parts.runStep(
         requests.createRequest(reply::complete),
         dropsTimestamp
@@ -182,9 +198,25 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
   }
 
   @Override
-  public CompletableFuture<Boolean> readDecision(TransactionId id) {
-    var exists = new AtomicBoolean();
-    return runOnDatabase(() -> exists.set(disk.hasDecision(id))).thenApply(_ -> exists.get());
+  public CompletableFuture<OptionalLong> readDecision(TransactionId id) {
+    var timestamp = new AtomicReference<OptionalLong>();
+    return runOnDatabase(() -> timestamp.set(disk.findDecision(id)))
+        .thenApply(
+            _ ->
+                simulation.defect == Defect.DECISION_ROW_LACKS_TIMESTAMP
+                        && timestamp.get().isPresent()
+                    ? OptionalLong.of(isolation.getClock().issueTimestamp())
+                    : timestamp.get());
+  }
+
+  @Override
+  public CompletableFuture<Void> storeCeiling(long ceiling) {
+    return runOnDatabase(
+        () -> {
+          if (simulation.defect != Defect.CEILING_NOT_STORED) {
+            disk.ceiling = ceiling;
+          }
+        });
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.kiloshard.tests.isolation;
 
+import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.recovery.DecisionCollector;
 import io.kiloshard.agent.recovery.OrphanResolver;
 import io.kiloshard.agent.recovery.RecoveryCluster;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.OldTransactions;
-import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.End;
@@ -64,13 +64,17 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   }
 
   @Override
-  public PartState resolvePart(int shardId, TransactionId id) {
+  public Decision resolvePart(int shardId, TransactionId id) {
     if (simulation.defect == Defect.RESOLVE_LEAVES_TRANSACTION_OPEN
         && callAgent(
             shardId, target -> CompletableFuture.completedFuture(target.hasUnpreparedPart(id)))) {
-      return PartState.ABSENT;
+      return Decision.ROLLBACK;
     }
-    return PartState.fromReply(runStep(shardId, Step.RESOLVE, id));
+    Decision part = Decision.fromResolution(runStep(new End(shardId, Step.RESOLVE, id, shardId)));
+    return simulation.defect == Defect.RESOLVER_IGNORES_OTHER_PROPOSALS
+            && part.outcome() == Decision.Outcome.PREPARED
+        ? new Decision(part.outcome(), 0)
+        : part;
   }
 
   @Override
@@ -128,11 +132,8 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   }
 
   @Override
-  public void finishPrepared(PreparedName name, boolean commit) {
-    runStep(
-        agent.shardId,
-        commit ? Step.COMMIT_PREPARED : Step.ROLLBACK_PREPARED,
-        name.transactionId());
+  public void finishPrepared(PreparedName name, Decision decision) {
+    runStep(decision.createEndRequest(agent.shardId, name));
   }
 
   @Override
@@ -141,7 +142,7 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   }
 
   @Override
-  public PartState resolveTransaction(TransactionId id) {
+  public Decision resolveTransaction(TransactionId id) {
     return resolvePart(agent.shardId, id);
   }
 
@@ -165,9 +166,8 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
     throw new UnsupportedOperationException();
   }
 
-  private Completed runStep(int shardId, Step step, TransactionId id) {
-    return (Completed)
-        callAgent(shardId, target -> target.handleRequest(new End(shardId, step, id, shardId)));
+  private Completed runStep(End end) {
+    return (Completed) callAgent(end.shardId(), target -> target.handleRequest(end));
   }
 
   private <T> T callAgent(int shardId, Function<SimulatedAgent, CompletableFuture<T>> call) {

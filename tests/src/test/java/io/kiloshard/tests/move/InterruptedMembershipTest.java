@@ -128,7 +128,7 @@ class InterruptedMembershipTest {
     assertThat(removal.join().exitCode()).isZero();
 
     try (Connection shard = cluster.openShardConnection("shard-0")) {
-      var name = new PreparedName(new TransactionId(1, 1), List.of(0, shardId));
+      var name = new PreparedName(new TransactionId(1, 1), List.of(0, shardId), 2);
       Sql.executeSql(
           shard, "BEGIN", "INSERT INTO rates VALUES (-1)", "PREPARE TRANSACTION '" + name + "'");
     }

@@ -1,4 +1,4 @@
-package io.kiloshard.agent.transaction;
+package io.kiloshard.agent.commit;
 
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.isolation.Footprint;
@@ -27,7 +27,7 @@ import java.util.StringJoiner;
  * nonzero parts of a bucket bitmap. A transaction without a complete set of locks may have written
  * any bucket.
  */
-final class PreparedFootprints {
+public final class PreparedFootprints {
   /** The lock class of a word is this plus its one-based index. */
   private static final int BASE_LOCK_CLASS = 0x4b53_4600;
 
@@ -96,7 +96,7 @@ final class PreparedFootprints {
   }
 
   /** Returns the stored footprints, each with {@code tables}. */
-  static Map<PreparedName, List<Footprint>> load(Connection connection, TableSet tables)
+  public static Map<PreparedName, List<Footprint>> load(Connection connection, TableSet tables)
       throws SQLException {
     var footprintsByName = new HashMap<PreparedName, List<Footprint>>();
     try (var query = connection.createStatement();

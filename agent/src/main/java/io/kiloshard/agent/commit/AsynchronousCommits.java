@@ -1,14 +1,16 @@
-package io.kiloshard.agent.transaction;
+package io.kiloshard.agent.commit;
 
-import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +23,17 @@ import org.jspecify.annotations.Nullable;
  * reveal the commit. See journal/commit-hot-rows.md. Confined to the event loop.
  */
 public final class AsynchronousCommits {
+  /**
+   * Makes the commit flush. Most {@code nextval} calls rely on a WAL record of another transaction,
+   * and the commit that stores their value on another shard does not flush that record.
+   */
+  public static final ShardStatement WRITE_WAL =
+      Command.createStatement(InternalCall.createSql("write_wal()"));
+
   private record UnflushedCommit(WriteSet writes, CompletableFuture<Void> flush) {}
 
-  private final ShardResources shard;
+  private final ShardRuntime runtime;
+  private final BackendPool pool;
   private final List<UnflushedCommit> unflushed = new ArrayList<>();
 
   /** Those that PostgreSQL has committed since the running flush was sent. */
@@ -31,25 +41,21 @@ public final class AsynchronousCommits {
 
   private boolean isFlushing;
 
-  AsynchronousCommits(ShardResources shard) {
-    this.shard = shard;
-    shard
-        .runtime()
-        .addCloseHook(
-            () ->
-                List.copyOf(unflushed)
-                    .forEach(
-                        commit ->
-                            commit
-                                .flush()
-                                .completeExceptionally(shard.runtime().createClosedError())));
+  AsynchronousCommits(ShardRuntime runtime, BackendPool pool) {
+    this.runtime = runtime;
+    this.pool = pool;
+    runtime.addCloseHook(
+        () ->
+            List.copyOf(unflushed)
+                .forEach(
+                    commit -> commit.flush().completeExceptionally(runtime.createClosedError())));
   }
 
   /**
    * Whether {@code reply} only says that a transaction has written one row. That needs no durable
    * predecessor: the transaction's own commit comes later in the WAL, and a crash rolls it back.
    */
-  static boolean isProvisional(ShardRequest request, ShardReply reply) {
+  public static boolean isProvisional(ShardRequest request, ShardReply reply) {
     return request instanceof Execute execute
         && execute.transaction() != null
         && reply instanceof Completed completed
@@ -97,7 +103,7 @@ public final class AsynchronousCommits {
   }
 
   /** Completes once the WAL that any backend has written so far is durable. */
-  CompletableFuture<Void> flushWal() {
+  public CompletableFuture<Void> flushWal() {
     return runCommit(new WriteSet(), CompletableFuture::allOf);
   }
 
@@ -108,10 +114,8 @@ public final class AsynchronousCommits {
     isFlushing = true;
     List<UnflushedCommit> group = List.copyOf(queue);
     queue.clear();
-    shard.restartOnFailure(
-        shard
-            .pool()
-            .runReserved(BackendPool.SUPERUSER_SETTINGS, new Command(PinnedBackend.WRITE_WAL))
+    runtime.restartOnFailure(
+        pool.runReserved(BackendPool.SUPERUSER_SETTINGS, new Command(WRITE_WAL))
             .thenRun(
                 () -> {
                   isFlushing = false;
