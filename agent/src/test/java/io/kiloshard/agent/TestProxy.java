@@ -69,6 +69,10 @@ public final class TestProxy implements AutoCloseable {
     };
   }
 
+  public static long awaitTimestamp(CompletableFuture<ShardReply> reply) {
+    return ((Completed) reply.join()).timestamp();
+  }
+
   public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
     return CompletableFuture.supplyAsync(() -> connection.sendRequest(request), group)
         .thenCompose(reply -> reply)

@@ -1,5 +1,8 @@
 package io.kiloshard.agent.server;
 
+import static io.kiloshard.agent.TestProxy.awaitTimestamp;
+import io.kiloshard.agent.isolation.TimestampCeiling;
+import java.util.Map;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +71,38 @@ class ShardRestartTest extends AgentFixture {
 
     // Without a decision row, recovery rolls the inherited transaction back and frees its key.
     assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+  }
+
+  @Test
+  void timestampsIncreaseAcrossServerCrashAndPreparedPartKeepsItsProposal() throws Exception {
+    Participation prepared = createTransaction();
+    proxy.sendRequest(createRequest(prepared, "INSERT INTO items VALUES (1)", BucketSet.of(7), 7)).join();
+    // The outcome depends on shard 1, which never answers.
+    long proposal = awaitTimestamp(proxy.sendRequest(createStep(Step.PREPARE, prepared, List.of(0, 1), 0)));
+    Participation decided = createTransaction();
+    proxy.runWrite(decided, "INSERT INTO items VALUES (2)");
+    long remoteProposal = proposal + 3 * TimestampCeiling.MAX_LEAD_NANOS;
+    long timestamp =
+        awaitTimestamp(proxy.sendRequest(createStep(Step.COMMIT_WITH_DECISION, decided, List.of(0), remoteProposal)));
+    assertThat(timestamp).isGreaterThan(remoteProposal);
+
+    long epoch = agent.getRuntime().getEpoch();
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+    agent.waitForEpochAfter(epoch);
+
+    try {
+    assertThat(awaitTimestamp(proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (3)")))
+        .isGreaterThan(timestamp);
+    assertThat(awaitTimestamp(proxy.sendRequest(createStep(Step.RESOLVE, decided, List.of(0), 0)))).isEqualTo(timestamp);
+    assertThat(awaitTimestamp(proxy.sendRequest(createStep(Step.RESOLVE, prepared, List.of(0, 1), 0)))).isEqualTo(proposal);
+    } finally {
+    proxy.runStep(prepared, Step.ROLLBACK_PREPARED);
+    }
+  }
+
+  private static End createStep(Step step, Participation transaction, List<Integer> decisionShardIds, long timestamp) {
+    return new End(0, step, transaction.id(), decisionShardIds, timestamp, TableSet.ALL, BucketSet.ALL, Map.of());
   }
 
   @Test

@@ -1,5 +1,10 @@
 package io.kiloshard.agent.transaction;
 
+import static io.kiloshard.agent.TestProxy.awaitTimestamp;
+import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.isolation.ShardIsolation;
+import java.sql.Connection;
+import io.kiloshard.core.postgres.Queries;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static java.util.stream.Collectors.joining;
@@ -311,16 +316,14 @@ class TransactionTest extends AgentFixture {
   @Test
   void changeOfMembersHoldsOnlyRequestsWithoutBuckets() throws SQLException {
     Catalog next = agent.getRuntime().getCatalog().changeMembers(List.of(0, 1));
-    proxy
-        .sendStatement(
-            null, Access.WRITE, "CREATE TABLE deferred (id int UNIQUE INITIALLY DEFERRED)")
-        .join();
-    Participation blocker = createTransaction();
+    Participation other = createTransaction();
     Participation change = createTransaction();
-    proxy.runWrite(blocker, "INSERT INTO deferred VALUES (1)");
-    proxy.runWrite(change, "INSERT INTO deferred VALUES (1)");
+    proxy.runWrite(other, "INSERT INTO items VALUES (3)");
     storeCatalog(change, Access.MEMBERSHIP, next);
-    var commit = proxy.sendRequest(new End(0, Step.COMMIT, change.id(), 0));
+    try (Connection blocker = agent.getRuntime().openConnection()) {
+    blocker.setAutoCommit(false);
+    Queries.execute(blocker, "LOCK kiloshard.decisions IN SHARE MODE");
+    var commit = proxy.sendRequest(new End(0, Step.COMMIT_WITH_DECISION, change.id(), 0));
     agent.waitForBackends(1, WAITS_FOR_LOCK);
 
     var withoutBuckets =
@@ -337,12 +340,33 @@ class TransactionTest extends AgentFixture {
                 0,
                 0));
     assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
-    assertThat(proxy.runWrite(blocker, "INSERT INTO items VALUES (2)")).isEqualTo("INSERT 0 1");
+    assertThat(proxy.runWrite(other, "INSERT INTO items VALUES (2)")).isEqualTo("INSERT 0 1");
     assertThat(List.of(commit, withoutBuckets)).noneMatch(CompletableFuture::isDone);
 
-    proxy.runStep(blocker, Step.ROLLBACK);
+    blocker.rollback();
     assertThat(awaitText(commit)).isEqualTo("COMMIT");
     assertThat(awaitText(withoutBuckets)).isEqualTo("STALE_CATALOG");
+  }}
+
+  @Test
+  void catalogChangeGetsItsTimestampAfterItsDeferredChecksAndRaisesHorizon() throws SQLException {
+    Catalog next = agent.getRuntime().getCatalog().changeMembers(List.of(0, 2));
+    proxy.runWrite("CREATE TABLE deferred (id int UNIQUE INITIALLY DEFERRED)");
+    proxy.runWrite("INSERT INTO deferred VALUES (1)");
+    Participation blocker = createTransaction();
+    Participation change = createTransaction();
+    proxy.runWrite(blocker, "DELETE FROM deferred");
+    proxy.runWrite(change, "INSERT INTO deferred VALUES (1)");
+    storeCatalog(change, Access.MEMBERSHIP, next);
+    var secondCommit = proxy.sendRequest(new End(0, Step.COMMIT, change.id(), 0));
+    agent.waitForBackends(1, WAITS_FOR_LOCK);
+
+    var firstCommit = proxy.sendRequest(new End(0, Step.COMMIT, blocker.id(), 0));
+
+    ShardClock clock = agent.getRuntime().getService(ShardIsolation.class).getClock();
+    assertThat(awaitTimestamp(secondCommit))
+        .isGreaterThan(awaitTimestamp(firstCommit))
+        .isEqualTo(agent.getRuntime().callOnLoop(clock::getHorizon));
   }
 
   private void storeCatalog(Participation change, Access access, Catalog catalog) {

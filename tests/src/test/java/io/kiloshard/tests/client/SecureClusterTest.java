@@ -178,9 +178,11 @@ class SecureClusterTest {
         "DROP TABLE kiloshard.catalog",
         "CREATE TABLE kiloshard.extra (id int)",
         "SELECT kiloshard.take_mark()",
-        "SELECT kiloshard.record_decision(ARRAY[gen_random_uuid()], '{}', '{}')",
-        "/* kiloshard internal */ SELECT kiloshard.record_decision(ARRAY[gen_random_uuid()], '{}', '{}')",
-        "SELECT 1;/* kiloshard internal */ SELECT kiloshard.mark_commit()",
+        "SELECT kiloshard.record_decision('', ARRAY[gen_random_uuid()], '{}', '{}', '{}')",
+        "/* kiloshard internal */ SELECT kiloshard.record_decision('', ARRAY[gen_random_uuid()], '{}', '{}', '{}')",
+        "SELECT 1;/* kiloshard internal */ SELECT kiloshard.record_commit('1 commit 5')",
+"SELECT kiloshard.log_and_mark('1 commit 5')",
+"SELECT pg_logical_emit_message(true, 'kiloshard.timestamp', '1 commit 5')",
         "BEGIN; PREPARE TRANSACTION 'mine'",
         "SET synchronous_commit = off",
         "SET \"SYNCHRONOUS_COMMIT\" = local",
@@ -225,7 +227,7 @@ class SecureClusterTest {
                WHERE pronamespace = 'kiloshard'::regnamespace AND prosecdef AND provolatile = 'v'
                  AND prorettype <> 'trigger'::regtype
               """);
-      assertThat(calls).contains(List.of("kiloshard.mark_commit()"));
+      assertThat(calls).contains(List.of("kiloshard.record_commit(NULL::text)"));
       for (List<String> call : calls) {
         assertSqlState("42501", shard, "SELECT " + call.getFirst());
       }

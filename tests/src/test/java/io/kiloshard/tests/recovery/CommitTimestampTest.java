@@ -1,0 +1,213 @@
+package io.kiloshard.tests.recovery;
+
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.executeUpdate;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.recovery.LoggedCommits.RowVersion;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks the timestamps in the shards' WAL after contended commits of every kind. */
+class CommitTimestampTest {
+  private static final int CLIENT_COUNT = 8;
+  private static final int ROW_COUNT = 24;
+  private static final String INCREMENT =
+      "UPDATE counters SET version = version + 1, writer = ? WHERE id = ?";
+
+  private final List<Thread> clients = new ArrayList<>();
+  private final AtomicLong commitCount = new AtomicLong();
+  private final AtomicLong lastWriter = new AtomicLong();
+  private volatile boolean isStopped;
+  private TestCluster cluster;
+  private LoggedCommits log;
+
+  @AfterEach
+  void stopCluster() throws InterruptedException {
+    try (var _ = cluster) {
+      stopClients();
+    }
+  }
+
+  @Test
+  void ordersCommitsAcrossCrashesJoinsAndMoves() throws Exception {
+    startCluster(TestCluster.builder().withShards(2).withAgents(2).withProxies(2).start());
+    startClients();
+    for (String nodeName : List.of("proxy-0", "agent-0", "shard-1", "agent-1")) {
+      cluster.killNode(nodeName);
+      cluster.waitUntilReady();
+      waitForCommits();
+    }
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    log.createSlot("shard-2");
+    stopClients();
+    // The source gets far ahead of the target, and only the move tells the target so.
+    int bucket;
+    try (Connection connection = cluster.openConnection()) {
+      bucket = (int) Sql.queryLong(connection, "SELECT kiloshard.get_bucket(1)");
+      for (int count = 0; count < 100; count++) {
+        executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), 1);
+      }
+      cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-2");
+      executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), 1);
+    }
+    startClients();
+    cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-0");
+    waitForCommits();
+    stopClients();
+
+    for (String nodeName : List.of("shard-0", "shard-1", "shard-2")) {
+      log.readSlot(nodeName);
+    }
+    checkLog();
+  }
+
+  @Test
+  void ordersCommitsAcrossFailover() throws Exception {
+    startCluster(TestCluster.builder().withShards(2).withStandbys(1).start());
+    startClients();
+    stopClients();
+    log.readSlot("shard-0");
+    cluster.crashNode("shard-0");
+    waitUntil(
+        "the standby is the primary",
+        () -> cluster.getStatus().at("/shards/0/primary").asText().equals("shard-0-standby-0"));
+    try (Connection connection = cluster.openConnection()) {
+      waitUntil(
+          "the shard serves reads",
+          () -> Sql.tryExecuteSql(connection, "TABLE counters").equals("success"));
+      log.createSlot("shard-0-standby-0");
+      // These commits use one shard each, and so learn no timestamp from another.
+      for (int id = 1; id <= ROW_COUNT; id++) {
+        executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), id);
+      }
+    }
+
+    log.readSlot("shard-0-standby-0");
+    log.readSlot("shard-1");
+    checkLog();
+  }
+
+  private void startCluster(TestCluster started) throws SQLException {
+    cluster = started;
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE TABLE counters (id int PRIMARY KEY, version bigint, writer bigint) WITH (shard_key = 'id')",
+          "INSERT INTO counters SELECT generate_series(1, " + ROW_COUNT + "), 0, 0",
+          "CREATE TABLE totals (id int PRIMARY KEY, version bigint NOT NULL) WITH (shard_key = 'id')",
+"ALTER TABLE totals ALTER COLUMN version SET (escrow = true)",
+          "INSERT INTO totals VALUES (1, 0), (2, 0)");
+    }
+    log = new LoggedCommits(cluster);
+    log.createSlot("shard-0");
+    log.createSlot("shard-1");
+  }
+
+  private void checkLog() throws SQLException {
+    assertThat(log.messageCounts).containsOnlyKeys("commit", "decision", "prepare", "decide");
+    try (Connection connection = cluster.openConnection()) {
+      for (List<String> row : Sql.queryRows(connection, "SELECT id, version FROM counters")) {
+        assertThat(listVersions("counters", row.getFirst()).stream().map(RowVersion::version))
+            .as("the logged versions of counter %s", row.getFirst())
+            .containsExactlyElementsOf(
+                LongStream.rangeClosed(1, Long.parseLong(row.getLast())).boxed().toList());
+      }
+      for (List<String> row : Sql.queryRows(connection, "SELECT id, version FROM totals")) {
+        assertThat(listVersions("totals", row.getFirst()).getLast().version())
+            .isEqualTo(Long.parseLong(row.getLast()));
+      }
+    }
+    log.rowVersions.stream()
+        .filter(version -> version.writer() != null)
+        .collect(groupingBy(RowVersion::writer))
+        .values()
+        .forEach(
+            versions ->
+                assertThat(versions.stream().map(RowVersion::timestamp).distinct())
+                    .as("the timestamps of %s", versions)
+                    .hasSize(1));
+  }
+
+  /** Returns the versions of a row in order, and asserts that their timestamps increase. */
+  private List<RowVersion> listVersions(String table, String id) {
+    List<RowVersion> versions =
+        log.rowVersions.stream()
+            .filter(version -> version.table().equals(table) && version.id() == Integer.parseInt(id))
+            .sorted(Comparator.comparingLong(RowVersion::version))
+            .toList();
+    for (int index = 1; index < versions.size(); index++) {
+      RowVersion previous = versions.get(index - 1);
+      RowVersion next = versions.get(index);
+      if (!next.localId().equals(previous.localId())) {
+        assertThat(next.timestamp()).as("%s after %s", next, previous).isGreaterThan(previous.timestamp());
+      }
+    }
+    return versions;
+  }
+
+  private void startClients() {
+    isStopped = false;
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      int clientIndex = index;
+      clients.add(Thread.ofVirtual().start(() -> runClient(clientIndex)));
+    }
+    waitForCommits();
+  }
+
+  private void waitForCommits() {
+    long expectedCount = commitCount.get() + 400;
+    waitUntil("the clients commit", () -> commitCount.get() >= expectedCount);
+  }
+
+  private void stopClients() throws InterruptedException {
+    isStopped = true;
+    for (Thread client : clients) {
+      client.join();
+    }
+    clients.clear();
+  }
+
+  private void runClient(int clientIndex) {
+    var random = new Random(clientIndex);
+    while (!isStopped) {
+      try (Connection connection = cluster.openConnection(clientIndex % cluster.getUrls().size())) {
+        while (!isStopped) {
+          runTransaction(connection, random);
+          commitCount.incrementAndGet();
+        }
+      } catch (SQLException expected) {
+        // The checks use the rows' final versions, so a transaction may have any outcome.
+        LockSupport.parkNanos(50_000_000);
+      }
+    }
+  }
+
+  /** Rows are locked in ascending order, so that there is no deadlock. */
+  private void runTransaction(Connection connection, Random random) throws SQLException {
+    long writer = lastWriter.incrementAndGet();
+    int firstId = random.nextInt(1, ROW_COUNT);
+    int kind = random.nextInt(6);
+    connection.setAutoCommit(kind < 2);
+    executeUpdate(connection, INCREMENT, writer, firstId);
+    if (kind == 3 || kind == 4) {
+      executeUpdate(connection, INCREMENT, writer, random.nextInt(firstId, ROW_COUNT) + 1);
+    } else if (kind == 5) {
+      executeUpdate(connection, "UPDATE totals SET version = version + 1 WHERE id = ?", random.nextInt(2) + 1);
+    }
+    connection.setAutoCommit(true);
+  }
+}
