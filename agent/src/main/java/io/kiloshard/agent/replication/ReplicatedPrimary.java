@@ -3,8 +3,8 @@ package io.kiloshard.agent.replication;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
-import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.server.Drain;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -37,10 +37,7 @@ public final class ReplicatedPrimary {
   public static void install(AgentContext agent) {
     agent
         .getControlMethods()
-        .registerMethod(
-            Replication.PING_METHOD,
-            Empty.class,
-            _ -> new Replication.AgentVersion(SchemaMigrator.VERSION))
+        .registerMethod(Replication.PING_METHOD, Empty.class, _ -> new Empty())
         .registerMethod(
             Replication.ENABLE_LEASE_METHOD, Integer.class, id -> enableLease(agent.getShard(id)))
         .registerMethod(
@@ -115,7 +112,7 @@ public final class ReplicatedPrimary {
   }
 
   private static void startHeartbeats(ShardRuntime shard) {
-    shard.getLease().setExpiry(System.nanoTime());
+    shard.getLease().setExpiry(Environment.getNanos());
     shard.startThread("lease", () -> sendHeartbeats(shard));
     // The controller releases a lost standby within this time, and the lease then resumes.
     long maxExpiredNanos =
@@ -140,7 +137,7 @@ public final class ReplicatedPrimary {
   private static void sendHeartbeats(ShardRuntime shard) {
     try (Connection connection = shard.openConnection()) {
       while (shard.isOpen()) {
-        long expiryNanos = System.nanoTime() + Replication.READ_LEASE.toNanos();
+        long expiryNanos = Environment.getNanos() + Replication.READ_LEASE.toNanos();
         Queries.execute(connection, HEARTBEAT);
         shard.getEventLoop().execute(() -> shard.getLease().setExpiry(expiryNanos));
         Thread.sleep(HEARTBEAT_INTERVAL);

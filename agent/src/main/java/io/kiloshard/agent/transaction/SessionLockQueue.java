@@ -5,6 +5,7 @@ import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.runtime.TransactionControl.AdvisoryWait;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.AdvisoryLockCalls.Lock;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.TransactionId;
@@ -134,7 +135,7 @@ final class SessionLockQueue {
     CompletableFuture<?> polls = CompletableFuture.allOf();
     for (Request request : List.copyOf(requests)) {
       // A wait for a lock has no queue timeout.
-      request.statement().waitStartNanos = System.nanoTime();
+      request.statement().waitStartNanos = Environment.getNanos();
       if (keys.add(request.lock().key())) {
         // One at a time, so that the checks of the holders wait for at most one of them.
         polls = polls.thenCompose(_ -> acquirer.apply(request));
