@@ -11,6 +11,7 @@ import io.kiloshard.agent.backend.OverloadDetector;
 import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
@@ -68,7 +69,7 @@ final class StatementBatcher {
 
   private int runningCount;
   private int nextBatchLimit = BatchSizer.MAX_BATCH_SIZE;
-  private long lastSendNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
+  private long lastSendNanos = Environment.getNanos() - TimeUnit.SECONDS.toNanos(1);
   private long lastDurationNanos;
   private boolean dispatchPending;
   private boolean isExpedited;
@@ -101,7 +102,7 @@ final class StatementBatcher {
   /** Sends the queued statements without pacing. */
   void expediteBatch() {
     isExpedited = !queue.isEmpty();
-    scheduleDispatch(System.nanoTime());
+    scheduleDispatch(Environment.getNanos());
   }
 
   boolean isOverloaded(long nowNanos) {
@@ -167,7 +168,7 @@ final class StatementBatcher {
     timerDeadlineNanos = deadlineNanos;
     long delayNanos =
         Math.ceilDiv(deadlineNanos, TIMER_RESOLUTION_NANOS) * TIMER_RESOLUTION_NANOS
-            - System.nanoTime();
+            - Environment.getNanos();
     timer =
         shard
             .runtime()
@@ -175,7 +176,7 @@ final class StatementBatcher {
             .schedule(
                 () -> {
                   timer = null;
-                  scheduleDispatch(System.nanoTime());
+                  scheduleDispatch(Environment.getNanos());
                 },
                 delayNanos,
                 TimeUnit.NANOSECONDS);
@@ -228,7 +229,7 @@ final class StatementBatcher {
     BucketSet writtenBuckets = batch.getWrittenBuckets();
     busyBuckets = writtenBuckets.union(busyBuckets);
     runningCount++;
-    long sendNanos = System.nanoTime();
+    long sendNanos = Environment.getNanos();
     lastSendNanos = sendNanos;
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
@@ -239,7 +240,7 @@ final class StatementBatcher {
             .thenAccept(
                 outcome -> {
                   runningCount--;
-                  lastDurationNanos = System.nanoTime() - sendNanos;
+                  lastDurationNanos = Environment.getNanos() - sendNanos;
                   batch.recordLatencies(shard.metrics(), sendNanos + lastDurationNanos);
                   overloadDetector.recordCompletion(queue.size(), sendNanos + lastDurationNanos);
                   busyBuckets =
@@ -260,7 +261,7 @@ final class StatementBatcher {
                     nextBatchLimit = batch.countUndoneWrites(outcome);
                   }
                   shard.barrier().endBatch();
-                  scheduleDispatch(System.nanoTime());
+                  scheduleDispatch(Environment.getNanos());
                 }));
     scheduleDispatch(sendNanos);
   }

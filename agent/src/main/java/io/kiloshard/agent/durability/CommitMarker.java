@@ -1,8 +1,8 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.SQLException;
 import java.time.Duration;
 

@@ -9,6 +9,7 @@ import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.escrow.RequestWait.Obstacle;
 import io.kiloshard.agent.escrow.ShardEscrow.Writer;
 import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Isolation;
@@ -498,7 +499,7 @@ public final class EscrowPart {
      * If it finds no row or a NULL, or is refused, the statement itself gives the exact answer.
      */
     private CompletableFuture<Step> loadValues() {
-      long requestNanos = System.nanoTime();
+      long requestNanos = Environment.getNanos();
       long writeCount = row.writeCount;
       Command load = row.table.createUpdate(row.key, List.of());
       return lockRows(statement, List.of(row), false)
@@ -507,7 +508,7 @@ public final class EscrowPart {
                 if (row.loadNanos - requestNanos > 0 && row.verifiedRoles.contains(role)) {
                   return CompletableFuture.allOf();
                 }
-                long startNanos = System.nanoTime();
+                long startNanos = Environment.getNanos();
                 return backend
                     .runAndRollBack(statement, load)
                     .thenRun(

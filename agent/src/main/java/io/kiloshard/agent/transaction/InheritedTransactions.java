@@ -2,10 +2,10 @@ package io.kiloshard.agent.transaction;
 
 import io.kiloshard.agent.commit.PreparedFootprints;
 import io.kiloshard.agent.isolation.Footprint;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TableSet;
 import java.sql.Connection;

@@ -12,6 +12,7 @@ import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.commit.AsynchronousCommits;
 import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
 import io.kiloshard.agent.pacing.ReportQueue;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
@@ -255,12 +256,12 @@ final class PinnedBackend {
     if (lease == null || !lease.backend().isInValidTransaction()) {
       return rollback().thenApply(_ -> new Failed(Transaction.createUnknownError()));
     }
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     return step.apply(
         new OpenTransaction(
             lease.backend(),
             () -> {
-              shard.metrics().recordLatency(System.nanoTime() - startNanos);
+              shard.metrics().recordLatency(Environment.getNanos() - startNanos);
               return rollback();
             }));
   }
@@ -433,14 +434,14 @@ final class PinnedBackend {
     }
     command.withByteLimit(PendingStatement.MAX_REPLY_BYTES);
     // The wait for a backend must not count, or a queue would keep fast statements out of batches.
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     return (statement.awaitsSnapshot()
             ? runCancellable(current.backend(), statement, commands)
             : runQuery(current.backend(), statement, commands))
         .thenApply(
             outcome -> {
               if (autocommit) {
-                statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
+                statement.profile.recordIsolatedRun(Environment.getNanos() - startNanos);
               }
               if (command.hasOverflowed()) {
                 return new NotExecuted(Reason.NEEDS_PORTAL);

@@ -7,9 +7,10 @@ import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.IsolationHost;
 import io.kiloshard.agent.isolation.TimestampCeiling;
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardStatement;
@@ -85,7 +86,7 @@ public final class RuntimeIsolationHost implements IsolationHost {
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    return Environment.getNanos();
   }
 
   @Override

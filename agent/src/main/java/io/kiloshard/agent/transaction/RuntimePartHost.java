@@ -3,6 +3,7 @@ package io.kiloshard.agent.transaction;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardStatement;
@@ -28,7 +29,7 @@ record RuntimePartHost(ShardResources shard) implements PartTable.Host {
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    return Environment.getNanos();
   }
 
   @Override

@@ -1,9 +1,7 @@
 package io.kiloshard.agent.server;
 
-import static io.kiloshard.agent.TestProxy.awaitTimestamp;
-import io.kiloshard.agent.isolation.TimestampCeiling;
-import java.util.Map;
 import static io.kiloshard.agent.TestProxy.awaitText;
+import static io.kiloshard.agent.TestProxy.awaitTimestamp;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
+import io.kiloshard.agent.isolation.TimestampCeiling;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.schema.EpochFence;
 import io.kiloshard.agent.transaction.InheritedTransactions;
@@ -43,6 +42,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -76,14 +76,19 @@ class ShardRestartTest extends AgentFixture {
   @Test
   void timestampsIncreaseAcrossServerCrashAndPreparedPartKeepsItsProposal() throws Exception {
     Participation prepared = createTransaction();
-    proxy.sendRequest(createRequest(prepared, "INSERT INTO items VALUES (1)", BucketSet.of(7), 7)).join();
+    proxy
+        .sendRequest(createRequest(prepared, "INSERT INTO items VALUES (1)", BucketSet.of(7), 7))
+        .join();
     // The outcome depends on shard 1, which never answers.
-    long proposal = awaitTimestamp(proxy.sendRequest(createStep(Step.PREPARE, prepared, List.of(0, 1), 0)));
+    long proposal =
+        awaitTimestamp(proxy.sendRequest(createStep(Step.PREPARE, prepared, List.of(0, 1), 0)));
     Participation decided = createTransaction();
     proxy.runWrite(decided, "INSERT INTO items VALUES (2)");
     long remoteProposal = proposal + 3 * TimestampCeiling.MAX_LEAD_NANOS;
     long timestamp =
-        awaitTimestamp(proxy.sendRequest(createStep(Step.COMMIT_WITH_DECISION, decided, List.of(0), remoteProposal)));
+        awaitTimestamp(
+            proxy.sendRequest(
+                createStep(Step.COMMIT_WITH_DECISION, decided, List.of(0), remoteProposal)));
     assertThat(timestamp).isGreaterThan(remoteProposal);
 
     long epoch = agent.getRuntime().getEpoch();
@@ -92,17 +97,33 @@ class ShardRestartTest extends AgentFixture {
     agent.waitForEpochAfter(epoch);
 
     try {
-    assertThat(awaitTimestamp(proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (3)")))
-        .isGreaterThan(timestamp);
-    assertThat(awaitTimestamp(proxy.sendRequest(createStep(Step.RESOLVE, decided, List.of(0), 0)))).isEqualTo(timestamp);
-    assertThat(awaitTimestamp(proxy.sendRequest(createStep(Step.RESOLVE, prepared, List.of(0, 1), 0)))).isEqualTo(proposal);
+      assertThat(
+              awaitTimestamp(
+                  proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (3)")))
+          .isGreaterThan(timestamp);
+      assertThat(
+              awaitTimestamp(proxy.sendRequest(createStep(Step.RESOLVE, decided, List.of(0), 0))))
+          .isEqualTo(timestamp);
+      assertThat(
+              awaitTimestamp(
+                  proxy.sendRequest(createStep(Step.RESOLVE, prepared, List.of(0, 1), 0))))
+          .isEqualTo(proposal);
     } finally {
-    proxy.runStep(prepared, Step.ROLLBACK_PREPARED);
+      proxy.runStep(prepared, Step.ROLLBACK_PREPARED);
     }
   }
 
-  private static End createStep(Step step, Participation transaction, List<Integer> decisionShardIds, long timestamp) {
-    return new End(0, step, transaction.id(), decisionShardIds, timestamp, TableSet.ALL, BucketSet.ALL, Map.of());
+  private static End createStep(
+      Step step, Participation transaction, List<Integer> decisionShardIds, long timestamp) {
+    return new End(
+        0,
+        step,
+        transaction.id(),
+        decisionShardIds,
+        timestamp,
+        TableSet.ALL,
+        BucketSet.ALL,
+        Map.of());
   }
 
   @Test

@@ -1,21 +1,20 @@
 package io.kiloshard.agent.transaction;
 
-import static io.kiloshard.agent.TestProxy.awaitTimestamp;
-import io.kiloshard.agent.isolation.ShardClock;
-import io.kiloshard.agent.isolation.ShardIsolation;
-import java.sql.Connection;
-import io.kiloshard.core.postgres.Queries;
 import static io.kiloshard.agent.TestProxy.awaitText;
+import static io.kiloshard.agent.TestProxy.awaitTimestamp;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
+import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Effects;
@@ -321,32 +320,33 @@ class TransactionTest extends AgentFixture {
     proxy.runWrite(other, "INSERT INTO items VALUES (3)");
     storeCatalog(change, Access.MEMBERSHIP, next);
     try (Connection blocker = agent.getRuntime().openConnection()) {
-    blocker.setAutoCommit(false);
-    Queries.execute(blocker, "LOCK kiloshard.decisions IN SHARE MODE");
-    var commit = proxy.sendRequest(new End(0, Step.COMMIT_WITH_DECISION, change.id(), 0));
-    agent.waitForBackends(1, WAITS_FOR_LOCK);
+      blocker.setAutoCommit(false);
+      Queries.execute(blocker, "LOCK kiloshard.decisions IN SHARE MODE");
+      var commit = proxy.sendRequest(new End(0, Step.COMMIT_WITH_DECISION, change.id(), 0));
+      agent.waitForBackends(1, WAITS_FOR_LOCK);
 
-    var withoutBuckets =
-        proxy.sendRequest(
-            new Execute(
-                0,
-                ShardCall.ofText(Access.READ, "SELECT 1"),
-                proxy.settings,
-                null,
-                BucketSet.EMPTY,
-                next.version() - 1,
-                null,
-                1,
-                0,
-                0));
-    assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
-    assertThat(proxy.runWrite(other, "INSERT INTO items VALUES (2)")).isEqualTo("INSERT 0 1");
-    assertThat(List.of(commit, withoutBuckets)).noneMatch(CompletableFuture::isDone);
+      var withoutBuckets =
+          proxy.sendRequest(
+              new Execute(
+                  0,
+                  ShardCall.ofText(Access.READ, "SELECT 1"),
+                  proxy.settings,
+                  null,
+                  BucketSet.EMPTY,
+                  next.version() - 1,
+                  null,
+                  1,
+                  0,
+                  0));
+      assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+      assertThat(proxy.runWrite(other, "INSERT INTO items VALUES (2)")).isEqualTo("INSERT 0 1");
+      assertThat(List.of(commit, withoutBuckets)).noneMatch(CompletableFuture::isDone);
 
-    blocker.rollback();
-    assertThat(awaitText(commit)).isEqualTo("COMMIT");
-    assertThat(awaitText(withoutBuckets)).isEqualTo("STALE_CATALOG");
-  }}
+      blocker.rollback();
+      assertThat(awaitText(commit)).isEqualTo("COMMIT");
+      assertThat(awaitText(withoutBuckets)).isEqualTo("STALE_CATALOG");
+    }
+  }
 
   @Test
   void catalogChangeGetsItsTimestampAfterItsDeferredChecksAndRaisesHorizon() throws SQLException {

@@ -109,7 +109,7 @@ class CommitTimestampTest {
           "CREATE TABLE counters (id int PRIMARY KEY, version bigint, writer bigint) WITH (shard_key = 'id')",
           "INSERT INTO counters SELECT generate_series(1, " + ROW_COUNT + "), 0, 0",
           "CREATE TABLE totals (id int PRIMARY KEY, version bigint NOT NULL) WITH (shard_key = 'id')",
-"ALTER TABLE totals ALTER COLUMN version SET (escrow = true)",
+          "ALTER TABLE totals ALTER COLUMN version SET (escrow = true)",
           "INSERT INTO totals VALUES (1, 0), (2, 0)");
     }
     log = new LoggedCommits(cluster);
@@ -146,14 +146,17 @@ class CommitTimestampTest {
   private List<RowVersion> listVersions(String table, String id) {
     List<RowVersion> versions =
         log.rowVersions.stream()
-            .filter(version -> version.table().equals(table) && version.id() == Integer.parseInt(id))
+            .filter(
+                version -> version.table().equals(table) && version.id() == Integer.parseInt(id))
             .sorted(Comparator.comparingLong(RowVersion::version))
             .toList();
     for (int index = 1; index < versions.size(); index++) {
       RowVersion previous = versions.get(index - 1);
       RowVersion next = versions.get(index);
       if (!next.localId().equals(previous.localId())) {
-        assertThat(next.timestamp()).as("%s after %s", next, previous).isGreaterThan(previous.timestamp());
+        assertThat(next.timestamp())
+            .as("%s after %s", next, previous)
+            .isGreaterThan(previous.timestamp());
       }
     }
     return versions;
@@ -206,7 +209,10 @@ class CommitTimestampTest {
     if (kind == 3 || kind == 4) {
       executeUpdate(connection, INCREMENT, writer, random.nextInt(firstId, ROW_COUNT) + 1);
     } else if (kind == 5) {
-      executeUpdate(connection, "UPDATE totals SET version = version + 1 WHERE id = ?", random.nextInt(2) + 1);
+      executeUpdate(
+          connection,
+          "UPDATE totals SET version = version + 1 WHERE id = ?",
+          random.nextInt(2) + 1);
     }
     connection.setAutoCommit(true);
   }

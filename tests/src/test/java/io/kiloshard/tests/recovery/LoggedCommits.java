@@ -15,12 +15,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Decodes the shards' WAL as a consumer of docs/architecture.md would, and gives each of the clients'
- * row updates its commit timestamp.
+ * Decodes the shards' WAL as a consumer of docs/architecture.md would, and gives each of the
+ * clients' row updates its commit timestamp.
  */
 final class LoggedCommits {
   private static final Pattern MESSAGE =
-      Pattern.compile("message: transactional: 1 prefix: kiloshard.timestamp, sz: \\d+ content:1 (.*)");
+      Pattern.compile(
+          "message: transactional: 1 prefix: kiloshard.timestamp, sz: \\d+ content:1 (.*)");
   private static final Pattern UPDATE =
       Pattern.compile(
           "table public.(\\w+): UPDATE: id\\[integer]:(\\d+) version\\[bigint]:(\\d+)(?: writer\\[bigint]:(-?\\d+))?");
@@ -31,7 +32,8 @@ final class LoggedCommits {
    * @param localId names the PostgreSQL transaction
    * @param writer names the client's transaction, or is null
    */
-  record RowVersion(String table, int id, long version, String writer, String localId, long timestamp) {}
+  record RowVersion(
+      String table, int id, long version, String writer, String localId, long timestamp) {}
 
   final List<RowVersion> rowVersions = new ArrayList<>();
 
@@ -47,7 +49,8 @@ final class LoggedCommits {
 
   void createSlot(String nodeName) throws SQLException {
     try (Connection connection = cluster.openShardConnection(nodeName)) {
-      Sql.queryRows(connection, "SELECT pg_create_logical_replication_slot('test', 'test_decoding')");
+      Sql.queryRows(
+          connection, "SELECT pg_create_logical_replication_slot('test', 'test_decoding')");
     }
   }
 
@@ -58,16 +61,20 @@ final class LoggedCommits {
       // The commit flushes those that have released their locks early.
       Sql.queryRows(connection, "SELECT pg_logical_emit_message(true, 'test', '')");
       for (List<String> row :
-          Sql.queryRows(connection, "SELECT xid, data FROM pg_logical_slot_peek_changes('test', NULL, NULL)")) {
+          Sql.queryRows(
+              connection,
+              "SELECT xid, data FROM pg_logical_slot_peek_changes('test', NULL, NULL)")) {
         linesByXid.computeIfAbsent(row.getFirst(), _ -> new ArrayList<>()).add(row.getLast());
       }
     }
     // A part's timestamp must come from its own shard's WAL, before the part.
     Map<String, Long> decidedTimestamps = new HashMap<>();
-    linesByXid.forEach((xid, lines) -> addTransaction(nodeName + "/" + xid, lines, decidedTimestamps));
+    linesByXid.forEach(
+        (xid, lines) -> addTransaction(nodeName + "/" + xid, lines, decidedTimestamps));
   }
 
-  private void addTransaction(String localId, List<String> lines, Map<String, Long> decidedTimestamps) {
+  private void addTransaction(
+      String localId, List<String> lines, Map<String, Long> decidedTimestamps) {
     List<Matcher> messages = findMatches(MESSAGE, lines);
     List<Matcher> updates = findMatches(UPDATE, lines);
     boolean isImport = lines.stream().anyMatch(line -> line.startsWith("table kiloshard.imports:"));
@@ -90,7 +97,8 @@ final class LoggedCommits {
 
   /** Returns the commit timestamp of the message's own transaction, or 0 if it has none. */
   private long applyMessage(String[] words, Map<String, Long> decidedTimestamps) {
-    messageCounts.merge(words[0].equals("commit") && words.length > 2 ? "decision" : words[0], 1, Integer::sum);
+    messageCounts.merge(
+        words[0].equals("commit") && words.length > 2 ? "decision" : words[0], 1, Integer::sum);
     switch (words[0]) {
       case "commit" -> {
         for (int index = 2; index < words.length; index++) {
