@@ -352,20 +352,20 @@ class TransactionTest extends AgentFixture {
   void catalogChangeGetsItsTimestampAfterItsDeferredChecksAndRaisesHorizon() throws SQLException {
     Catalog next = agent.getRuntime().getCatalog().changeMembers(List.of(0, 2));
     proxy.runWrite("CREATE TABLE deferred (id int UNIQUE INITIALLY DEFERRED)");
-    proxy.runWrite("INSERT INTO deferred VALUES (1)");
     Participation blocker = createTransaction();
     Participation change = createTransaction();
-    proxy.runWrite(blocker, "DELETE FROM deferred");
+    proxy.runWrite(blocker, "INSERT INTO deferred VALUES (1)");
     proxy.runWrite(change, "INSERT INTO deferred VALUES (1)");
     storeCatalog(change, Access.MEMBERSHIP, next);
     var secondCommit = proxy.sendRequest(new End(0, Step.COMMIT, change.id(), 0));
     agent.waitForBackends(1, WAITS_FOR_LOCK);
 
-    var firstCommit = proxy.sendRequest(new End(0, Step.COMMIT, blocker.id(), 0));
+    long firstTimestamp = awaitTimestamp(proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (1)"));
+    proxy.runStep(blocker, Step.ROLLBACK);
 
     ShardClock clock = agent.getRuntime().getService(ShardIsolation.class).getClock();
     assertThat(awaitTimestamp(secondCommit))
-        .isGreaterThan(awaitTimestamp(firstCommit))
+        .isGreaterThan(firstTimestamp)
         .isEqualTo(agent.getRuntime().callOnLoop(clock::getHorizon));
   }
 
