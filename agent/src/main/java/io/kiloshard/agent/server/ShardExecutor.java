@@ -151,7 +151,9 @@ public final class ShardExecutor {
             CommitObserver.create(runtime, pageCache),
             new ShardIsolation(
                 new RuntimeIsolationHost(runtime, pool),
-                new ShardClock(() -> 0, runtime.withConnection(RuntimeIsolationHost::loadCeiling))),
+                new ShardClock(
+                    runtime.getAgent().getClock(runtime.getEventLoop())::getPhysicalTime,
+                    runtime.withConnection(RuntimeIsolationHost::loadCeiling))),
             new DeferrableTables(),
             new CompletableFuture<>());
     ShardExecutor executor =
