@@ -360,7 +360,9 @@ class TransactionTest extends AgentFixture {
     var secondCommit = proxy.sendRequest(new End(0, Step.COMMIT, change.id(), 0));
     agent.waitForBackends(1, WAITS_FOR_LOCK);
 
-    long firstTimestamp = awaitTimestamp(proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (1)"));
+    long firstTimestamp =
+        awaitTimestamp(
+            proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (1)"));
     proxy.runStep(blocker, Step.ROLLBACK);
 
     ShardClock clock = agent.getRuntime().getService(ShardIsolation.class).getClock();
