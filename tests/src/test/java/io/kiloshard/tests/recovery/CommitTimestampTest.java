@@ -8,7 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
-import io.kiloshard.tests.recovery.LoggedCommits.RowVersion;
+import io.kiloshard.tests.harness.LoggedCommits;
+import io.kiloshard.tests.harness.LoggedCommits.RowVersion;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

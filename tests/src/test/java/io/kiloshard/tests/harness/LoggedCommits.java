@@ -1,9 +1,7 @@
-package io.kiloshard.tests.recovery;
+package io.kiloshard.tests.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.tests.harness.Sql;
-import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -18,7 +16,7 @@ import java.util.regex.Pattern;
  * Decodes the shards' WAL as a consumer of docs/architecture.md would, and gives each of the
  * clients' row updates its commit timestamp.
  */
-final class LoggedCommits {
+public final class LoggedCommits {
   private static final Pattern MESSAGE =
       Pattern.compile(
           "message: transactional: 1 prefix: kiloshard.timestamp, sz: \\d+ content:1 (.*)");
@@ -32,22 +30,22 @@ final class LoggedCommits {
    * @param localId names the PostgreSQL transaction
    * @param writer names the client's transaction, or is null
    */
-  record RowVersion(
+  public record RowVersion(
       String table, int id, long version, String writer, String localId, long timestamp) {}
 
-  final List<RowVersion> rowVersions = new ArrayList<>();
+  public final List<RowVersion> rowVersions = new ArrayList<>();
 
   /** How many messages of each type the shards have logged. */
-  final Map<String, Integer> messageCounts = new HashMap<>();
+  public final Map<String, Integer> messageCounts = new HashMap<>();
 
   private final TestCluster cluster;
   private final Map<String, Long> timestampsByTransactionId = new HashMap<>();
 
-  LoggedCommits(TestCluster cluster) {
+  public LoggedCommits(TestCluster cluster) {
     this.cluster = cluster;
   }
 
-  void createSlot(String nodeName) throws SQLException {
+  public void createSlot(String nodeName) throws SQLException {
     try (Connection connection = cluster.openShardConnection(nodeName)) {
       Sql.queryRows(
           connection, "SELECT pg_create_logical_replication_slot('test', 'test_decoding')");
@@ -55,7 +53,7 @@ final class LoggedCommits {
   }
 
   /** Adds the transactions since {@link #createSlot}. */
-  void readSlot(String nodeName) throws SQLException {
+  public void readSlot(String nodeName) throws SQLException {
     Map<String, List<String>> linesByXid = new LinkedHashMap<>();
     try (Connection connection = cluster.openShardConnection(nodeName)) {
       // The commit flushes those that have released their locks early.
@@ -82,7 +80,7 @@ final class LoggedCommits {
       return;
     }
     assertThat(messages).as("the messages of %s: %s", localId, lines).hasSize(1);
-    long timestamp = applyMessage(messages.getFirst().group(1).split(" "), decidedTimestamps);
+    long timestamp = applyMessage(messages.getFirst().group(1).split(" ", -1), decidedTimestamps);
     for (Matcher update : updates) {
       rowVersions.add(
           new RowVersion(
@@ -99,28 +97,28 @@ final class LoggedCommits {
   private long applyMessage(String[] words, Map<String, Long> decidedTimestamps) {
     messageCounts.merge(
         words[0].equals("commit") && words.length > 2 ? "decision" : words[0], 1, Integer::sum);
-    switch (words[0]) {
+    return switch (words[0]) {
       case "commit" -> {
         for (int index = 2; index < words.length; index++) {
           recordDecision(words[index], Long.parseLong(words[1]));
         }
-        return Long.parseLong(words[1]);
+        yield Long.parseLong(words[1]);
       }
       case "prepare" -> {
         assertThat(decidedTimestamps.get(words[2]))
             .as("the decided timestamp of %s", words[2])
             .isGreaterThanOrEqualTo(Long.parseLong(words[1]));
-        return decidedTimestamps.get(words[2]);
+        yield decidedTimestamps.get(words[2]);
       }
       case "decide" -> {
         for (int index = 1; index < words.length; index += 2) {
           recordDecision(words[index + 1], Long.parseLong(words[index]));
           decidedTimestamps.put(words[index + 1], Long.parseLong(words[index]));
         }
-        return 0;
+        yield 0;
       }
       default -> throw new AssertionError("unknown message type " + words[0]);
-    }
+    };
   }
 
   private void recordDecision(String transactionId, long timestamp) {
