@@ -6,10 +6,10 @@ import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.tests.harness.Sql;
-import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.LoggedCommits;
 import io.kiloshard.tests.harness.LoggedCommits.RowVersion;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
