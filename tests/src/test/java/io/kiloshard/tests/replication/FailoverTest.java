@@ -14,8 +14,11 @@ import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -45,6 +48,78 @@ class FailoverTest extends FailoverFixture {
     waitForShard(FIRST, false);
     load.verifyProgress("switchover");
     assertThat(load.errors).isEmpty();
+  }
+
+  @Test
+  void rebuildSucceedsWhileThePrimaryWritesMoreWalThanItRetains() throws Exception {
+    cluster =
+        TestCluster.builder()
+            .withShards(1)
+            .withStandbys(1)
+            .withPostgresParameter("max_slot_wal_keep_size", "48MB")
+            .withPostgresParameter("wal_keep_size", "0")
+            .start();
+    load = new CounterLoad(cluster);
+    waitForShard(FIRST, false);
+    cluster.crashNode(SECOND);
+    waitForShard(FIRST, true);
+    DurableFiles.deleteTree(getDirectory(SECOND));
+    // The copy of this sparse file lasts until the test has found its WAL sender.
+    try (var file = new RandomAccessFile(getDirectory(FIRST).resolve("padding").toFile(), "rw")) {
+      file.setLength(256 << 20);
+    }
+    long repairCount = countRepairs();
+    cluster.startNode(SECOND);
+
+    try (var primary = cluster.openShardConnection(FIRST)) {
+      String findSender = "SELECT pid FROM pg_stat_progress_basebackup WHERE backup_streamed > 0";
+      Sql.executeSql(
+          primary,
+          "SET statement_timeout = '90s'",
+          "DO $$ BEGIN WHILE NOT EXISTS (%s) LOOP PERFORM pg_stat_clear_snapshot(), pg_sleep(0.002); END LOOP; END $$"
+              .formatted(findSender));
+      List<Long> senderPids = List.of(Sql.queryLong(primary, findSender));
+      Signals.sendSignal("STOP", senderPids);
+      try {
+        for (int segmentCount = 0; segmentCount < 30; segmentCount++) {
+          writeWalSegment(primary);
+        }
+        assertThat(
+                Sql.queryLong(
+                    primary,
+                    "SELECT sum(size) FROM pg_ls_waldir() WHERE name <= pg_walfile_name(pg_current_wal_lsn())"))
+            .isLessThan(100L << 20);
+      } finally {
+        Signals.sendSignal("CONT", senderPids);
+      }
+      waitUntil("the copy has ended", () -> Files.exists(getDirectory(SECOND)));
+      // This represents the replay, during which the standby neither streams nor answers.
+      cluster.pauseNode(SECOND);
+      for (int segmentCount = 0; segmentCount < 4; segmentCount++) {
+        writeWalSegment(primary);
+      }
+      cluster.resumeNode(SECOND);
+    }
+
+    waitForShard(FIRST, false);
+    assertThat(countRepairs()).isEqualTo(repairCount + 1);
+    assertThat(cluster.readLog("_supervisor")).contains("has replayed");
+    cluster.crashNode(FIRST);
+    load.verifyProgress("failover to the rebuilt standby");
+  }
+
+  private long countRepairs() throws IOException {
+    return cluster
+        .readLog("controller-0")
+        .lines()
+        .filter(line -> line.contains("with repair"))
+        .count();
+  }
+
+  /** Ends the current segment, and lets the server remove those that no slot retains. */
+  private static void writeWalSegment(Connection primary) throws Exception {
+    Sql.executeSql(primary, "SELECT pg_switch_wal()", "CHECKPOINT");
+    Thread.sleep(100);
   }
 
   @Test
