@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.index.IndexFeed;
 import io.kiloshard.agent.move.IndexBuildSweeper;
@@ -122,6 +123,7 @@ public final class AgentServer implements AutoCloseable {
     OldTransactionReporter.install(context);
 
     closeActions.add(Recovery.install(context)::close);
+    context.addActivationHook(CeilingWait::waitForCeiling);
   }
 
   private AgentLoop getLoop(EventLoop loop) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Configures a {@link TestCluster}: by default 4 shards, 2 agents, 2 proxies, no standby, and one
@@ -32,6 +33,7 @@ public final class TestClusterBuilder {
   private int agentCount = 2;
   private int proxyCount = 2;
   private int standbyCount;
+  private Consumer<ClusterConfig> preparation = _ -> {};
   private ControlNodes controlNodes = new ControlNodes(1, 1, 1);
 
   TestClusterBuilder() {}
@@ -86,6 +88,12 @@ public final class TestClusterBuilder {
     return this;
   }
 
+  /** Runs {@code action} before the first node starts. */
+  public TestClusterBuilder withPreparation(Consumer<ClusterConfig> action) {
+    preparation = action;
+    return this;
+  }
+
   /** Starts the cluster and returns when it serves. */
   public TestCluster start() {
     try {
@@ -110,6 +118,7 @@ public final class TestClusterBuilder {
               settings,
               postgresParameters,
               base.nodes()));
+      preparation.accept(cluster.getConfig());
       cluster.runCommand("up");
       return cluster;
     } catch (IOException e) {
