@@ -1,18 +1,10 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.routing.LoopAddress;
-import io.kiloshard.core.routing.RoutingTable;
-import io.kiloshard.core.routing.ShardInfo;
-import io.kiloshard.core.rpc.RpcConnection;
-import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
-import io.kiloshard.pgwire.value.PartitionHashes;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -21,13 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +52,7 @@ public final class SharedPageService {
   /** The time from which reads have found the leases inconsistent. */
   private @Nullable Long gapStartNanos;
 
-  SharedPageService(
+  public SharedPageService(
       EventLoop loop,
       long maxCacheBytes,
       MeterRegistry registry,
@@ -76,54 +64,6 @@ public final class SharedPageService {
     FunctionCounter.builder(
             "kiloshard.shared.page.change.batches", subscriber, ChangeSubscriber::getBatchCount)
         .register(registry);
-  }
-
-  public static SharedPageService create(
-      AgentContext agent, EventLoop loop, long maxCacheBytes, MeterRegistry registry) {
-    RpcSecurity security = RpcSecurity.from(agent.getConfig());
-    var network =
-        new ChangeSubscriber.Network() {
-          @Override
-          public List<LoopAddress> listAgents(int shardId) {
-            return agent
-                .getRoutingTable()
-                .findShard(shardId)
-                .map(this::listOwners)
-                .orElse(List.of());
-          }
-
-          @Override
-          public Set<LoopAddress> listAllAgents() {
-            return agent.getRoutingTable().shards().stream()
-                .flatMap(shard -> listOwners(shard).stream())
-                .collect(Collectors.toSet());
-          }
-
-          @Override
-          public void recordLoad(long partitionHash) {
-            agent.getCacheRequestCounts().incrementAndGet(Buckets.hashInteger(partitionHash));
-          }
-
-          @Override
-          public boolean receivesPages(long partitionHash) {
-            RoutingTable routing = agent.getRoutingTable();
-            return IntStream.of(
-                    Buckets.hashInteger(partitionHash),
-                    PartitionHashes.getEntryBucket(partitionHash))
-                .anyMatch(bucket -> agent.findShard(routing.owners()[bucket]) != null);
-          }
-
-          private List<LoopAddress> listOwners(ShardInfo shard) {
-            return LoopAddress.listOwners(shard, agent.getEventLoops().size());
-          }
-
-          @Override
-          public CompletableFuture<PublisherConnection> connect(LoopAddress address) {
-            return RpcConnection.connect(loop, address, security)
-                .thenApply(RpcPublisherConnection::new);
-          }
-        };
-    return new SharedPageService(loop, maxCacheBytes, registry, network);
   }
 
   /** {@code origin} identifies the proxy's connection. */

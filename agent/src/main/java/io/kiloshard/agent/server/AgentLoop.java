@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.cache.AgentNetwork;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.LeaseGrantor;
 import io.kiloshard.agent.cache.PageService;
@@ -43,7 +44,8 @@ public final class AgentLoop {
     var registry = new CompositeMeterRegistry().add(agent.getMeterRegistry());
     registry.config().commonTags("loop", Integer.toString(agent.getEventLoops().indexOf(loop)));
     pages = new PageService(loop, cacheBytes, registry, "kiloshard.page");
-    sharedPages = SharedPageService.create(agent, loop, cacheBytes / 2, registry);
+    var network = new AgentNetwork(agent, loop);
+    sharedPages = new SharedPageService(loop, cacheBytes / 2, registry, network);
     publisher = new ChangePublisher(loop, pages.getCache());
     pacer =
         BatchPacer.start(
