@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * See journal/shared-page-cache.md. Confined to the event loop.
  */
 public final class ChangePublisher {
-  private static final long TICK_MILLIS = 2;
+  private static final long TICK_MILLIS = 50;
   static final int MAX_WATCHED_PARTITION_COUNT = 1 << 18;
 
   /** The number of shard reads that a polled format counts as in {@link RowCaptures}. */

@@ -171,11 +171,7 @@ final class PageRead {
   private long getCrossShardAgeNanos() {
     Long partitionHash = request.call().findPartitionHash();
     if (partitionHash != null) {
-      long ageNanos = cache.pendingWrites.getCrossShardAgeNanos(getTableSlot(), partitionHash);
-      // A lapse that ended before the read began must not reject a page that has waited for it.
-      return policy.isShared() && ageNanos > cache.loop.ticker().nanoTime() - arrivalNanos
-          ? Long.MAX_VALUE
-          : ageNanos;
+      return cache.pendingWrites.getCrossShardAgeNanos(getTableSlot(), partitionHash);
     }
     List<TableName> tables = request.call().query().statement().effects().readTables();
     return (tables == null

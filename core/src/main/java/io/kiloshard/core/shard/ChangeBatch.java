@@ -77,6 +77,6 @@ public record ChangeBatch(
       List<MoveAttempt> exports,
       List<MoveAttempt> imports,
       boolean hasIndexLag) {
-    public static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    public static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   }
 }
