@@ -60,6 +60,7 @@ public final class ChangeCodec {
         Changes.ChangePoll.newBuilder()
             .addAllUncachedPartitionHashes(poll.uncachedPartitionHashes())
             .addAllFormats(mapList(poll.formats(), this::createFormatReference))
+            .setMinRevocationTimeoutNanos(poll.minRevocationTimeoutNanos())
             .build());
   }
 
@@ -67,7 +68,8 @@ public final class ChangeCodec {
     Changes.ChangePoll poll = Payloads.readMessage(input, Changes.ChangePoll.parser());
     return new ChangePoll(
         List.copyOf(poll.getUncachedPartitionHashesList()),
-        mapList(poll.getFormatsList(), this::resolveFormat));
+        mapList(poll.getFormatsList(), this::resolveFormat),
+        poll.getMinRevocationTimeoutNanos());
   }
 
   public void encodeBatch(ByteBuf output, ChangeBatch batch) {
@@ -77,6 +79,8 @@ public final class ChangeCodec {
             .addAllChanges(mapList(batch.changes(), this::encodeChange))
             .addAllLeases(mapList(batch.leases(), this::createLeaseReference))
             .addAllPendingWrites(mapList(batch.pendingWrites(), ChangeCodec::encodePendingWrite))
+            .setTermId(batch.termId())
+            .setFollowsRevocation(batch.followsRevocation())
             .build());
   }
 
@@ -85,7 +89,9 @@ public final class ChangeCodec {
     return new ChangeBatch(
         mapList(batch.getChangesList(), this::decodeChange),
         mapList(batch.getLeasesList(), this::resolveLease),
-        mapList(batch.getPendingWritesList(), ChangeCodec::decodePendingWrite));
+        mapList(batch.getPendingWritesList(), ChangeCodec::decodePendingWrite),
+        batch.getTermId(),
+        batch.getFollowsRevocation());
   }
 
   private Changes.Change encodeChange(Change change) {

@@ -17,5 +17,14 @@ public final class FrameTypes {
   /** An empty one-way message with which a subscriber returns its leases. */
   public static final byte UNSUBSCRIBE = 35;
 
+  /** A one-way message with which a subscriber names its witnesses. See {@link WitnessCodec}. */
+  public static final byte BEGIN_TERM = 36;
+
+  /** A subscriber's request to a witness. */
+  public static final byte CONFIRM_TERM = 37;
+
+  /** A publisher's request to a witness. */
+  public static final byte REVOKE_LEASES = 38;
+
   private FrameTypes() {}
 }

@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.protocol.wire.Requests;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -32,6 +33,15 @@ class MessageSchemaTest {
     checkRoundTrips(ChangePoll.class, subscriber::encodePoll, publisher::decodePoll);
     checkRoundTrips(ChangeBatch.class, publisher::encodeBatch, subscriber::decodeBatch);
     checkRoundTrips(ChangeCodec.Watch.class, ChangeCodec::encodeWatch, ChangeCodec::decodeWatch);
+    checkRoundTrips(WitnessTerm.class, WitnessCodec::encodeTerm, WitnessCodec::decodeTerm);
+    checkRoundTrips(
+        WitnessTerm.Confirmation.class,
+        WitnessCodec::encodeConfirmation,
+        WitnessCodec::decodeConfirmation);
+    checkRoundTrips(
+        WitnessTerm.Revocation.class,
+        WitnessCodec::encodeRevocation,
+        WitnessCodec::decodeRevocation);
     checkRoundTrips(
         IdleTransaction.class, (output, idle) -> idle.writeTo(output), IdleTransaction::readFrom);
   }

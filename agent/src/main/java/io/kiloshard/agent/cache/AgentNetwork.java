@@ -1,6 +1,7 @@
 package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
@@ -9,7 +10,10 @@ import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.netty.channel.EventLoop;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -20,6 +24,10 @@ public final class AgentNetwork implements ChangeSubscriber.Network {
   private final AgentContext agent;
   private final EventLoop loop;
   private final RpcSecurity security;
+
+  /** A subscription and the revocations through the same agent share one connection. */
+  private final Map<LoopAddress, CompletableFuture<RpcPublisherConnection>> connections =
+      new HashMap<>();
 
   public AgentNetwork(AgentContext agent, EventLoop loop) {
     this.agent = agent;
@@ -54,7 +62,40 @@ public final class AgentNetwork implements ChangeSubscriber.Network {
 
   @Override
   public CompletableFuture<PublisherConnection> connect(LoopAddress address) {
-    return RpcConnection.connect(loop, address, security).thenApply(RpcPublisherConnection::new);
+    CompletableFuture<RpcPublisherConnection> connection = connections.get(address);
+    if (connection == null
+        || connection.isCompletedExceptionally()
+        || connection.isDone() && !connection.join().isOpen()) {
+      connection =
+          RpcConnection.connect(loop, address, security).thenApply(RpcPublisherConnection::new);
+      connections.put(address, connection);
+    }
+    return connection.thenApply(open -> open);
+  }
+
+  /** The agents that follow this one come first, which spreads the work. So do other hosts. */
+  @Override
+  public List<LoopAddress> listWitnessCandidates() {
+    NodeConfig self = agent.getConfig().getNode(agent.getName());
+    return agent.getRoutingTable().shards().stream()
+        .flatMap(
+            shard ->
+                shard.nodes().stream()
+                    .filter(node -> !node.agentName().equals(self.name()))
+                    .map(
+                        node ->
+                            Map.entry(
+                                node.agentName(),
+                                LoopAddress.of(node, shard.id(), agent.getEventLoops().size()))))
+        .sorted(
+            Comparator.comparing(
+                    (Map.Entry<String, LoopAddress> entry) ->
+                        entry.getValue().agent().host().equals(self.host()))
+                .thenComparing(entry -> entry.getKey().compareTo(self.name()) < 0)
+                .thenComparing(Map.Entry::getKey))
+        .map(Map.Entry::getValue)
+        .distinct()
+        .toList();
   }
 
   private List<LoopAddress> listOwners(ShardInfo shard) {

@@ -4,6 +4,8 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.MoveAttempt;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,8 @@ public final class ChangePublisher {
 
   final PageCache localCache;
   final EventLoop loop;
+  final LeaseRevoker revoker;
+  final LeaseWitness witness;
 
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Map<Long, List<Subscription>> watchersByPartition = new HashMap<>();
@@ -37,9 +42,15 @@ public final class ChangePublisher {
   private long lastPendingWriteId;
 
   /** Creates a publisher for the writes that are observed for {@code localCache}. */
-  public ChangePublisher(EventLoop loop, PageCache localCache) {
+  public ChangePublisher(
+      EventLoop loop, PageCache localCache, MeterRegistry registry, AgentConnector connector) {
     this.loop = loop;
     this.localCache = localCache;
+    revoker = new LeaseRevoker(loop, connector, subscriptions);
+    witness = new LeaseWitness(loop, revoker::getTimeoutNanos);
+    FunctionCounter.builder(
+            "kiloshard.shared.page.revocations", revoker, LeaseRevoker::getRevocationCount)
+        .register(registry);
   }
 
   void addShard(ShardPublisher shard) {
@@ -188,15 +199,25 @@ public final class ChangePublisher {
           (_, watchers) -> watchers.remove(subscription) && watchers.isEmpty() ? null : watchers);
     }
     poll.formats().forEach(format -> localCache.captures.recordRead(format, READS_PER_POLL));
-    subscription.handlePoll(replySink);
+    subscription.handlePoll(poll.minRevocationTimeoutNanos(), replySink);
   }
 
-  /** Completes once no subscriber uses a lease that was granted before this call. */
+  /** Completes once no subscriber answers a page under a lease from before this call. */
   CompletableFuture<Void> replaceLeases() {
+    return awaitSubscribers(Subscription::requestBatch);
+  }
+
+  /**
+   * Completes once the leases from before this call are replaced or have expired, even if revoked.
+   */
+  CompletableFuture<Void> awaitReceipts() {
+    return awaitSubscribers(Subscription::requestReceipt);
+  }
+
+  private CompletableFuture<Void> awaitSubscribers(
+      Function<Subscription, CompletableFuture<Void>> request) {
     return CompletableFuture.allOf(
-        subscriptions.stream()
-            .map(Subscription::requestBatch)
-            .toArray(CompletableFuture<?>[]::new));
+        subscriptions.stream().map(request).toArray(CompletableFuture<?>[]::new));
   }
 
   List<ChangeBatch.Lease> grantLeases() {

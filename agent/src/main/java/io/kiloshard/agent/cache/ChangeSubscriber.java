@@ -10,6 +10,7 @@ import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.MoveAttempt;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.RowFormat;
+import io.kiloshard.core.shard.WitnessTerm;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
@@ -41,8 +42,11 @@ final class ChangeSubscriber {
   private static final int MAX_FORMAT_COUNT = 16;
   private static final long WATCH_TIMEOUT_MILLIS = 100;
 
+  /** Lets most of the leases arrive that are requested together. */
+  private static final long WITNESS_UPDATE_DELAY_MILLIS = 100;
+
   /** Reaches the agents of a shard. */
-  interface Network {
+  interface Network extends AgentConnector {
     /** Returns the agents of the shard's primary and standbys, or none if the shard is unknown. */
     List<LoopAddress> listAgents(int shardId);
 
@@ -56,7 +60,8 @@ final class ChangeSubscriber {
       return true;
     }
 
-    CompletableFuture<PublisherConnection> connect(LoopAddress agent);
+    /** Returns the event loops of the other agents, the preferred witness first. */
+    List<LoopAddress> listWitnessCandidates();
   }
 
   /** {@code confirmation} completes once all publishers report the lags, or at a timeout. */
@@ -65,6 +70,9 @@ final class ChangeSubscriber {
   private record PartitionLag(int shardId, long partitionHash) {}
 
   private static final long REFRESH_PERMIT_MILLIS = 500;
+
+  final WitnessQuorum witnesses;
+  final RevocationBackoff backoff;
 
   private final ReadLimiter refreshes;
 
@@ -85,12 +93,17 @@ final class ChangeSubscriber {
   private long lastUseNanos;
   private long nextDiscoveryNanos;
   private long batchCount;
+  private long suspensionCount;
+  private int lastSubscriptionId;
+  private boolean isWitnessUpdateScheduled;
   private int unconfirmedIndexWatchCount;
 
   /** {@code leaseListener} runs when a lease becomes valid or changes. */
   ChangeSubscriber(EventLoop loop, PageCache cache, Network network, Runnable leaseListener) {
     this.loop = loop;
     refreshes = new ReadLimiter(loop, REFRESH_PERMIT_MILLIS);
+    witnesses = new WitnessQuorum(loop, this::applyRevocation);
+    backoff = new RevocationBackoff(loop.ticker().nanoTime());
     this.cache = cache;
     this.network = network;
     this.leaseListener = leaseListener;
@@ -112,12 +125,67 @@ final class ChangeSubscriber {
     return batchCount;
   }
 
+  /** A page is invalid if this has changed between its start and its confirmation. */
+  long getSuspensionCount() {
+    return suspensionCount;
+  }
+
+  /** Completes once {@link #getSuspensionCount} includes every revocation until now. */
+  CompletableFuture<Void> awaitRevocations() {
+    CompletableFuture<Void> confirmation = witnesses.awaitRevocations();
+    if (!confirmation.isDone()) {
+      scheduleWitnessUpdate();
+    }
+    return confirmation;
+  }
+
+  /** Replaces witnesses that have failed. Pages then wait for new leases from all publishers. */
+  private void scheduleWitnessUpdate() {
+    if (!isWitnessUpdateScheduled) {
+      isWitnessUpdateScheduled = true;
+      loop.schedule(this::updateWitnesses, WITNESS_UPDATE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void updateWitnesses() {
+    isWitnessUpdateScheduled = false;
+    if (witnesses.hasWaiters()) {
+      scheduleWitnessUpdate();
+    }
+    long nowNanos = loop.ticker().nanoTime();
+    var connections = new HashMap<LoopAddress, PublisherConnection>();
+    var responsive = new HashSet<LoopAddress>();
+    for (Poller poller : pollers) {
+      connections.put(poller.address, poller.connection);
+      if (poller.grantedLeases.stream().anyMatch(lease -> lease.isValid(nowNanos))) {
+        responsive.add(poller.address);
+      }
+    }
+    if (witnesses.updateMembers(
+        connections,
+        network.listWitnessCandidates().stream().filter(responsive::contains).toList())) {
+      suspensionCount++;
+      pollers.forEach(Poller::beginTerm);
+    }
+  }
+
+  private void applyRevocation(WitnessTerm.Revocation revocation) {
+    for (Poller poller : pollers) {
+      if (poller.subscriptionId == revocation.subscriptionId()) {
+        poller.revokeLeases(revocation.batchNumber());
+        return;
+      }
+    }
+    // A page may have used the leases before the subscription ended.
+    suspensionCount++;
+  }
+
   /** Returns the shard's newest lease, which may have expired. */
   @Nullable HeldLease findLease(int shardId) {
     return leases.get(shardId);
   }
 
-  /** Returns the shard's valid lease. Without one, it subscribes to the shard's agents. */
+  /** Returns the shard's usable lease. Without one, it subscribes to the shard's agents. */
   @Nullable HeldLease requestLease(int shardId, long nowNanos) {
     lastUseNanos = nowNanos;
     if (nowNanos - nextDiscoveryNanos >= 0) {
@@ -126,15 +194,15 @@ final class ChangeSubscriber {
       network.listAllAgents().forEach(this::subscribeToAgent);
     }
     HeldLease lease = leases.get(shardId);
-    if (lease != null && lease.isValid(nowNanos)) {
+    if (lease != null && lease.isUsable(nowNanos)) {
       return lease;
     }
     network.listAgents(shardId).forEach(this::subscribeToAgent);
     return null;
   }
 
-  List<HeldLease> listValidLeases(long nowNanos) {
-    return leases.values().stream().filter(lease -> lease.isValid(nowNanos)).toList();
+  List<HeldLease> listUsableLeases(long nowNanos) {
+    return leases.values().stream().filter(lease -> lease.isUsable(nowNanos)).toList();
   }
 
   /**
@@ -180,7 +248,7 @@ final class ChangeSubscriber {
     if (connectedAgents.add(agent)) {
       network
           .connect(agent)
-          .thenCompose(connection -> new Poller(connection).start())
+          .thenCompose(connection -> new Poller(agent, connection).start())
           .whenComplete(
               (_, _) ->
                   loop.schedule(
@@ -226,7 +294,9 @@ final class ChangeSubscriber {
 
   /** Keeps one poll pending on one connection. */
   private final class Poller {
+    private final LoopAddress address;
     private final PublisherConnection connection;
+    private final int subscriptionId = ++lastSubscriptionId;
     private final CompletableFuture<Void> end = new CompletableFuture<>();
     private List<HeldLease> grantedLeases = new ArrayList<>();
     private Map<Long, PendingWrites.Entry> pendingWritesById = new HashMap<>();
@@ -239,7 +309,11 @@ final class ChangeSubscriber {
     /** How many of them precede the pending poll. */
     private int polledWatchCount;
 
-    Poller(PublisherConnection connection) {
+    private long batchNumber;
+    private long revokedBatchNumber;
+
+    Poller(LoopAddress address, PublisherConnection connection) {
+      this.address = address;
       this.connection = connection;
     }
 
@@ -252,8 +326,25 @@ final class ChangeSubscriber {
           ChangePublisher.MAX_WATCHED_PARTITION_COUNT / 2 / agentCount, connection::watchPartition);
       indexWatchesByHash.forEach(
           (hash, watch) -> connection.watchPartition(hash, watch.tableSlot()));
+      if (witnesses.getTermId() != WitnessTerm.INITIAL_ID) {
+        beginTerm();
+      }
       sendPoll(List.of());
       return end;
+    }
+
+    void beginTerm() {
+      grantedLeases.forEach(lease -> lease.isSuspended = true);
+      connection.beginTerm(witnesses.createTerm(subscriptionId));
+    }
+
+    /** A later batch has already told whether the revocation took effect. */
+    void revokeLeases(long lastBatchNumber) {
+      if (lastBatchNumber > revokedBatchNumber && lastBatchNumber >= batchNumber) {
+        revokedBatchNumber = lastBatchNumber;
+        suspensionCount++;
+        grantedLeases.forEach(lease -> lease.isSuspended = true);
+      }
     }
 
     CompletableFuture<Void> watchIndex(long watchHash, int tableSlot) {
@@ -281,15 +372,23 @@ final class ChangeSubscriber {
       polledWatchCount = unconfirmedWatches.size();
       readNanosByFormat.values().removeIf(nanos -> sendNanos - nanos > FORMAT_TIMEOUT_NANOS);
       connection
-          .pollChanges(new ChangePoll(uncachedHashes, List.copyOf(readNanosByFormat.keySet())))
+          .pollChanges(
+              new ChangePoll(
+                  uncachedHashes,
+                  List.copyOf(readNanosByFormat.keySet()),
+                  backoff.computeTimeoutNanos(sendNanos)))
           .thenAccept(
               batch -> {
                 batchCount++;
                 boolean hasNewLease = replaceLeases(batch.leases(), sendNanos);
+                boolean isResumed = updateSuspension(batch);
                 replacePendingWrites(batch.pendingWrites());
                 // No read may run before the poll, which ends the watches of absent listings.
                 sendPoll(applyChanges(batch.changes()));
                 if (hasNewLease) {
+                  scheduleWitnessUpdate();
+                }
+                if (hasNewLease || isResumed) {
                   leaseListener.run();
                 }
               })
@@ -301,8 +400,23 @@ final class ChangeSubscriber {
               });
     }
 
+    /** Returns whether a suspension has ended. */
+    private boolean updateSuspension(ChangeBatch batch) {
+      batchNumber++;
+      suspensionCount += batch.followsRevocation() ? 1 : 0;
+      boolean isSuspended =
+          batchNumber <= revokedBatchNumber || batch.termId() != witnesses.getTermId();
+      boolean isResumed = false;
+      for (HeldLease lease : grantedLeases) {
+        isResumed |= lease.isSuspended && !isSuspended;
+        lease.isSuspended = isSuspended;
+      }
+      return isResumed;
+    }
+
     private void stop() {
       pollers.remove(this);
+      scheduleWitnessUpdate();
       pendingWritesById.values().forEach(entry -> cache.invalidateBuckets(entry.write.buckets()));
       replacePendingWrites(List.of());
       replaceLeases(List.of(), 0);

@@ -26,6 +26,9 @@ final class HeldLease {
   /** The expiry before the arrival of the last batch. */
   long previousExpiryNanos;
 
+  /** Whether it may be revoked, or belongs to an earlier term. The next batch replaces it. */
+  boolean isSuspended;
+
   HeldLease(PublisherConnection connection, ChangeBatch.Lease grant, long nowNanos) {
     this.connection = connection;
     this.grant = grant;
@@ -49,6 +52,11 @@ final class HeldLease {
 
   boolean isValid(long nowNanos) {
     return expiryNanos - nowNanos > 0;
+  }
+
+  /** Tests whether pages may rely on it, as far as the witnesses have reported. */
+  boolean isUsable(long nowNanos) {
+    return !isSuspended && isValid(nowNanos);
   }
 
   /** Returns false if only the shard can tell whether its disk has that commit. */

@@ -5,10 +5,12 @@ import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.protocol.ChangeCodec;
 import io.kiloshard.protocol.FrameTypes;
 import io.kiloshard.protocol.ShardReplyCodec;
 import io.kiloshard.protocol.ShardRequestCodec;
+import io.kiloshard.protocol.WitnessCodec;
 import java.util.concurrent.CompletableFuture;
 
 /** A {@link PublisherConnection} over the network. Confined to the event loop. */
@@ -47,6 +49,31 @@ final class RpcPublisherConnection implements PublisherConnection {
               connection.close();
               return new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
             });
+  }
+
+  @Override
+  public void beginTerm(WitnessTerm term) {
+    connection.sendFrame(FrameTypes.BEGIN_TERM, output -> WitnessCodec.encodeTerm(output, term));
+  }
+
+  @Override
+  public CompletableFuture<WitnessTerm.Confirmation> confirmTerm(long termId) {
+    return connection.call(
+        FrameTypes.CONFIRM_TERM,
+        output -> WitnessCodec.encodeConfirmationRequest(output, termId),
+        WitnessCodec::decodeConfirmation);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> revokeLeases(WitnessTerm.Revocation revocation) {
+    return connection.call(
+        FrameTypes.REVOKE_LEASES,
+        output -> WitnessCodec.encodeRevocation(output, revocation),
+        WitnessCodec::decodeRevocationReply);
+  }
+
+  boolean isOpen() {
+    return connection.isOpen();
   }
 
   @Override

@@ -70,7 +70,8 @@ public final class ShardPublisher {
    */
   public CompletableFuture<Void> beginExport(MoveAttempt move) {
     exports.add(move);
-    return publisher.replaceLeases();
+    // A subscriber orders the source's rows before the target's by the expiry of its lease alone.
+    return publisher.awaitReceipts();
   }
 
   /** Must follow {@link #setOwnership} if the buckets were released. */

@@ -26,7 +26,6 @@ final class SharedPageRead implements PageSource {
   final PageSource origin;
 
   final ReadPage request;
-  final long arrivalNanos;
   final Consumer<ShardReply> replySink;
   private final ChangeSubscriber subscriber;
   private final List<Assignment> assignments;
@@ -40,6 +39,12 @@ final class SharedPageRead implements PageSource {
   private boolean isCancelled;
   int restartCount;
 
+  /** The attempts that a suspended lease has invalidated. */
+  int suspendedAttemptCount;
+
+  /** The arrival of the request, or the end of the last such attempt. */
+  long attemptNanos;
+
   SharedPageRead(
       ChangeSubscriber subscriber,
       PageSource origin,
@@ -50,7 +55,7 @@ final class SharedPageRead implements PageSource {
     this.subscriber = subscriber;
     this.origin = origin;
     this.request = request;
-    this.arrivalNanos = arrivalNanos;
+    attemptNanos = arrivalNanos;
     this.forwardedQueryId = forwardedQueryId;
     this.replySink = replySink;
     assignments = request.group().getAssignments();
@@ -89,6 +94,22 @@ final class SharedPageRead implements PageSource {
       }
     }
     return true;
+  }
+
+  boolean hasSuspendedLease(ShardGroup group) {
+    for (Assignment shard : group.getAssignments()) {
+      if (getLease(shard.shardId()).isSuspended) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Makes the next attempt wait for each shard's lease again. */
+  void recordSuspendedAttempt(long nowNanos) {
+    suspendedAttemptCount++;
+    attemptNanos = nowNanos;
+    undecidedIndexes.set(0, assignments.size());
   }
 
   boolean hasAllLeases() {
@@ -135,7 +156,7 @@ final class SharedPageRead implements PageSource {
     for (Assignment shard : leasedIndexes.stream().mapToObj(assignments::get).toList()) {
       bucketsByShard.put(shard.shardId(), shard.buckets().subtract(released));
     }
-    for (HeldLease lease : subscriber.listValidLeases(nowNanos)) {
+    for (HeldLease lease : subscriber.listUsableLeases(nowNanos)) {
       BucketSet gained = subscriber.findCoveredBuckets(lease, nowNanos).intersect(released);
       bucketsByShard.merge(lease.getGrant().shardId(), gained, BucketSet::union);
       released = released.subtract(gained);

@@ -35,6 +35,12 @@ public final class SharedPageService {
   private static final int MAX_WAITING_COUNT = 8192;
   private static final int MAX_RESTART_COUNT = 8;
 
+  /** One stall of this agent invalidates one attempt, and its backlog may invalidate another. */
+  private static final int BACKOFF_ATTEMPT_COUNT = 2;
+
+  /** Exceeds the attempts in which {@link RevocationBackoff} reaches its maximum. */
+  private static final int MAX_SUSPENDED_ATTEMPT_COUNT = 16;
+
   /** The time from which reads have found a shard without a lease after {@code expiryNanos}. */
   private record Lapse(long expiryNanos, long startNanos) {}
 
@@ -63,6 +69,11 @@ public final class SharedPageService {
     subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::handleNewLease);
     FunctionCounter.builder(
             "kiloshard.shared.page.change.batches", subscriber, ChangeSubscriber::getBatchCount)
+        .register(registry);
+    FunctionCounter.builder(
+            "kiloshard.shared.page.confirmations",
+            subscriber.witnesses,
+            WitnessQuorum::getRequestCount)
         .register(registry);
   }
 
@@ -95,7 +106,7 @@ public final class SharedPageService {
   private void startOrEnqueueRead(SharedPageRead read) {
     long nowNanos = loop.ticker().nanoTime();
     if (read.checkLeases(
-        nowNanos, shardId -> isLeaseAwaited(shardId, nowNanos - read.arrivalNanos))) {
+        nowNanos, shardId -> isLeaseAwaited(shardId, nowNanos - read.attemptNanos))) {
       ShardRequest.ReadPage leased = read.createLeasedRequest(nowNanos);
       LongSummaryStatistics versions = read.summarizeVersions(leased.group());
       boolean isConsistent =
@@ -179,7 +190,8 @@ public final class SharedPageService {
       pages.retainListing(read.request);
       sendReply(read, new ShardReply.PageDeclined(missingBuckets));
     } else {
-      pages.readPage(read, leased, reply -> finishRead(read, leased, reply));
+      long suspensionCount = subscriber.getSuspensionCount();
+      pages.readPage(read, leased, reply -> finishRead(read, leased, suspensionCount, reply));
     }
   }
 
@@ -189,7 +201,8 @@ public final class SharedPageService {
     }
   }
 
-  private void finishRead(SharedPageRead read, ShardRequest.ReadPage leased, ShardReply reply) {
+  private void finishRead(
+      SharedPageRead read, ShardRequest.ReadPage leased, long suspensionCount, ShardReply reply) {
     if (reply.isRedirect() && ++read.restartCount <= MAX_RESTART_COUNT) {
       startOrEnqueueRead(read);
       return;
@@ -205,15 +218,40 @@ public final class SharedPageService {
     if (format != null) {
       subscriber.recordRead(format);
     }
-    sendReply(
-        read,
-        read.areLeasesValid(leased.group(), loop.ticker().nanoTime())
-            ? page
-            : new ShardReply.Page(
-                page.rows(),
-                page.fetchedRowCount(),
-                0,
-                page.queriedShardIds(),
-                page.commitAgeNanos()));
+    if (!read.areLeasesValid(leased.group(), loop.ticker().nanoTime())) {
+      sendReply(read, markRejected(page));
+    } else if (read.hasSuspendedLease(leased.group())) {
+      repeatAttempt(read, page);
+    } else {
+      // Without a revocation, every write has waited for this agent while it read the page.
+      Deliveries.runAfter(
+          subscriber.awaitRevocations(),
+          () -> {
+            if (subscriber.getSuspensionCount() == suspensionCount) {
+              sendReply(read, page);
+            } else {
+              repeatAttempt(read, page);
+            }
+          });
+    }
+  }
+
+  private void repeatAttempt(SharedPageRead read, ShardReply.Page page) {
+    long nowNanos = loop.ticker().nanoTime();
+    if (read.suspendedAttemptCount >= BACKOFF_ATTEMPT_COUNT) {
+      subscriber.backoff.increaseTimeout(read.attemptNanos, nowNanos);
+    }
+    read.recordSuspendedAttempt(nowNanos);
+    if (read.suspendedAttemptCount < MAX_SUSPENDED_ATTEMPT_COUNT) {
+      startOrEnqueueRead(read);
+    } else {
+      sendReply(read, markRejected(page));
+    }
+  }
+
+  /** The proxy rejects a page during which a cross-shard write may have ended. */
+  private static ShardReply markRejected(ShardReply.Page page) {
+    return new ShardReply.Page(
+        page.rows(), page.fetchedRowCount(), 0, page.queriedShardIds(), page.commitAgeNanos());
   }
 }

@@ -4,21 +4,27 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
+import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.protocol.ChangeCodec;
 import io.kiloshard.protocol.FrameTypes;
+import io.kiloshard.protocol.WitnessCodec;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
-/** Serves the subscription messages of one connection from another agent. */
+/** Serves the subscription and witness messages of one connection from another agent. */
 public final class SubscriberConnection implements RpcHandler {
   private final ChangePublisher publisher;
   private final RpcPeer peer;
-  private final Subscription subscription;
   private final ChangeCodec codec = new ChangeCodec();
+
+  /** Null while the peer has only revoked leases. */
+  private @Nullable Subscription subscription;
+
+  private long confirmedTermId = WitnessTerm.INITIAL_ID;
 
   public SubscriberConnection(ChangePublisher publisher, RpcPeer peer) {
     this.publisher = publisher;
     this.peer = peer;
-    subscription = publisher.addSubscription(peer::close);
   }
 
   @Override
@@ -26,20 +32,51 @@ public final class SubscriberConnection implements RpcHandler {
     switch (type) {
       case FrameTypes.POLL ->
           publisher.handlePoll(
-              subscription,
+              getSubscription(),
               codec.decodePoll(payload),
               batch -> peer.sendReply(requestId, output -> codec.encodeBatch(output, batch)));
       case FrameTypes.WATCH -> {
         ChangeCodec.Watch watch = ChangeCodec.decodeWatch(payload);
-        publisher.watchPartition(subscription, watch.partitionHash(), watch.tableSlot());
+        publisher.watchPartition(getSubscription(), watch.partitionHash(), watch.tableSlot());
       }
-      case FrameTypes.UNSUBSCRIBE -> subscription.unsubscribe();
+      case FrameTypes.UNSUBSCRIBE -> getSubscription().unsubscribe();
+      case FrameTypes.BEGIN_TERM -> getSubscription().beginTerm(WitnessCodec.decodeTerm(payload));
+      case FrameTypes.CONFIRM_TERM ->
+          confirmTerm(requestId, WitnessCodec.decodeConfirmationRequest(payload));
+      case FrameTypes.REVOKE_LEASES ->
+          publisher
+              .witness
+              .revokeLeases(WitnessCodec.decodeRevocation(payload))
+              .thenAccept(
+                  isAccepted ->
+                      peer.sendReply(
+                          requestId,
+                          output -> WitnessCodec.encodeRevocationReply(output, isAccepted)));
       default -> throw new SqlException(SqlState.INTERNAL_ERROR, "unexpected RPC type " + type);
     }
   }
 
   @Override
   public void handleClose() {
-    subscription.close();
+    publisher.witness.endTerm(confirmedTermId);
+    if (subscription != null) {
+      subscription.close();
+    }
+  }
+
+  private void confirmTerm(int requestId, long termId) {
+    if (termId != confirmedTermId) {
+      publisher.witness.endTerm(confirmedTermId);
+      confirmedTermId = termId;
+    }
+    WitnessTerm.Confirmation confirmation = publisher.witness.confirmTerm(termId);
+    peer.sendReply(requestId, output -> WitnessCodec.encodeConfirmation(output, confirmation));
+  }
+
+  private Subscription getSubscription() {
+    if (subscription == null) {
+      subscription = publisher.addSubscription(peer::close);
+    }
+    return subscription;
   }
 }

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.core.shard.WrittenRow;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -13,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The publisher's state of one subscriber. A change counts as delivered once the subscriber has
- * acknowledged it, or once every lease from before it has expired: later leases arrive with the
- * change. Confined to the event loop.
+ * acknowledged it, or once every lease from before it has expired or is revoked: later leases
+ * arrive with the change. Confined to the event loop.
  */
 final class Subscription {
-  /** How long the publisher honours a lease. The margin covers clocks with different rates. */
-  static final long LEASE_TIMEOUT_NANOS = ChangeBatch.Lease.DURATION_NANOS * 11 / 10;
+  /** How long the publisher honours a lease. */
+  static final long LEASE_TIMEOUT_NANOS = addClockMargin(ChangeBatch.Lease.DURATION_NANOS);
 
   /** A poll is answered without changes once less than this is left of the lease. */
   private static final long RENEWAL_MARGIN_NANOS = LEASE_TIMEOUT_NANOS / 2;
@@ -26,8 +27,25 @@ final class Subscription {
   private static final int MAX_QUEUED_BYTES = 2 << 20;
   private static final int CHANGE_OVERHEAD_BYTES = 128;
 
-  /** The changes of one batch, and when the leases from before them expire. */
-  private record Delivery(CompletableFuture<Void> future, long deadlineNanos) {}
+  /**
+   * The changes of one batch, and when the leases from before them expire.
+   *
+   * @param receipt completes like {@code future}, but not by a revocation
+   */
+  private record Delivery(
+      CompletableFuture<Void> future, CompletableFuture<Void> receipt, long deadlineNanos) {
+    void complete() {
+      future.complete(null);
+      receipt.complete(null);
+    }
+  }
+
+  /** That of the leases in the last batch. */
+  private enum LeaseState {
+    GRANTED,
+    REVOKING,
+    REVOKED
+  }
 
   private record PendingPoll(Consumer<ChangeBatch> replySink, long receivedNanos) {}
 
@@ -42,12 +60,28 @@ final class Subscription {
   private @Nullable PendingPoll pendingPoll;
   private long leaseExpiryNanos;
   private boolean isClosed;
+  private WitnessTerm term = new WitnessTerm(WitnessTerm.INITIAL_ID, 0, List.of());
+  private LeaseState leaseState = LeaseState.GRANTED;
+  private long batchNumber;
+  private long batchNanos;
+  private long minRevocationTimeoutNanos;
 
   Subscription(ChangePublisher publisher, Runnable disconnector) {
     loop = publisher.loop;
     this.publisher = publisher;
     this.disconnector = disconnector;
     leaseExpiryNanos = loop.ticker().nanoTime();
+  }
+
+  /** Returns how long a grantor must honour {@code durationNanos} if clock rates differ. */
+  static long addClockMargin(long durationNanos) {
+    return durationNanos * 11 / 10;
+  }
+
+  void beginTerm(WitnessTerm newTerm) {
+    term = newTerm;
+    publisher.revoker.connectToWitnesses(term);
+    requestBatch();
   }
 
   void watchTable(int tableSlot) {
@@ -76,28 +110,98 @@ final class Subscription {
     }
   }
 
-  /** Completes once the subscriber uses no lease that was granted before this call. */
+  /** Completes once the subscriber answers no page under a lease from before this call. */
   CompletableFuture<Void> requestBatch() {
+    return prepareDelivery().future();
+  }
+
+  /** Completes once the subscriber has the next batch, or the earlier leases have expired. */
+  CompletableFuture<Void> requestReceipt() {
+    return prepareDelivery().receipt();
+  }
+
+  private Delivery prepareDelivery() {
     Delivery delivery = unsentDelivery;
     if (delivery == null) {
       boolean hasLease = leaseExpiryNanos - loop.ticker().nanoTime() > 0;
       delivery =
           new Delivery(
-              hasLease ? new CompletableFuture<>() : Deliveries.DELIVERED, leaseExpiryNanos);
+              hasLease && leaseState != LeaseState.REVOKED
+                  ? new CompletableFuture<>()
+                  : Deliveries.DELIVERED,
+              hasLease ? new CompletableFuture<>() : Deliveries.DELIVERED,
+              leaseExpiryNanos);
       unsentDelivery = delivery;
       // The other writes of the same commit join the batch.
       loop.execute(this::sendBatchIfDue);
+      scheduleRevocation();
     }
-    return delivery.future();
+    return delivery;
   }
 
-  void handlePoll(Consumer<ChangeBatch> replySink) {
+  void handlePoll(long minTimeoutNanos, Consumer<ChangeBatch> replySink) {
+    long nowNanos = loop.ticker().nanoTime();
+    if (batchNumber > 0) {
+      publisher.revoker.recordAcknowledgement(nowNanos - batchNanos);
+    }
+    minRevocationTimeoutNanos = minTimeoutNanos;
     Delivery acknowledged = sentDelivery;
     sentDelivery = null;
-    pendingPoll = isClosed ? null : new PendingPoll(replySink, loop.ticker().nanoTime());
+    pendingPoll = isClosed ? null : new PendingPoll(replySink, nowNanos);
     sendBatchIfDue();
     if (acknowledged != null) {
-      acknowledged.future().complete(null);
+      acknowledged.complete();
+    }
+  }
+
+  /**
+   * Revokes the leases if a write waits and the last batch is unacknowledged for {@code
+   * timeoutNanos}. Returns the time until that can happen, or {@link Long#MAX_VALUE}.
+   */
+  long revokeIfOverdue(long timeoutNanos) {
+    if (!isRevocable()) {
+      return Long.MAX_VALUE;
+    }
+    long remainingNanos =
+        batchNanos + Math.max(timeoutNanos, minRevocationTimeoutNanos) - loop.ticker().nanoTime();
+    if (remainingNanos > 0) {
+      return remainingNanos;
+    }
+    leaseState = LeaseState.REVOKING;
+    long revokedNumber = batchNumber;
+    publisher
+        .revoker
+        .revokeLeases(term, revokedNumber)
+        .thenRun(() -> finishRevocation(revokedNumber));
+    return Long.MAX_VALUE;
+  }
+
+  private boolean isRevocable() {
+    return leaseState == LeaseState.GRANTED
+        && pendingPoll == null
+        && !term.witnesses().isEmpty()
+        && (isAwaited(sentDelivery) || isAwaited(unsentDelivery));
+  }
+
+  private static boolean isAwaited(@Nullable Delivery delivery) {
+    return delivery != null && !delivery.future().isDone();
+  }
+
+  private void scheduleRevocation() {
+    if (isRevocable()) {
+      publisher.revoker.scheduleCheck();
+    }
+  }
+
+  /** The revocation does not cover the leases of a later batch. */
+  private void finishRevocation(long revokedNumber) {
+    if (batchNumber == revokedNumber) {
+      leaseState = LeaseState.REVOKED;
+      for (Delivery delivery : Arrays.asList(sentDelivery, unsentDelivery)) {
+        if (delivery != null) {
+          delivery.future().complete(null);
+        }
+      }
     }
   }
 
@@ -108,7 +212,7 @@ final class Subscription {
     boolean hasExpired = nowNanos - leaseExpiryNanos >= 0;
     for (Delivery delivery : Arrays.asList(sentDelivery, unsentDelivery)) {
       if (delivery != null && (hasExpired || nowNanos - delivery.deadlineNanos() >= 0)) {
-        delivery.future().complete(null);
+        delivery.complete();
       }
     }
     return isClosed && hasExpired;
@@ -119,6 +223,7 @@ final class Subscription {
     isClosed = true;
     pendingPoll = null;
     queue.clear();
+    scheduleRevocation();
     disconnector.run();
   }
 
@@ -136,6 +241,7 @@ final class Subscription {
   private void sendBatchIfDue() {
     if (pendingPoll != null
         && (unsentDelivery != null
+            || leaseState != LeaseState.GRANTED
             || publisher.hasShards()
                 && leaseExpiryNanos - loop.ticker().nanoTime() < RENEWAL_MARGIN_NANOS)) {
       sendBatch(pendingPoll);
@@ -143,7 +249,16 @@ final class Subscription {
   }
 
   private void sendBatch(PendingPoll poll) {
-    var batch = new ChangeBatch(queue, publisher.grantLeases(), publisher.listPendingWrites(this));
+    var batch =
+        new ChangeBatch(
+            queue,
+            publisher.grantLeases(),
+            publisher.listPendingWrites(this),
+            term.id(),
+            leaseState == LeaseState.REVOKED);
+    leaseState = LeaseState.GRANTED;
+    batchNumber++;
+    batchNanos = loop.ticker().nanoTime();
     queue = new ArrayList<>();
     queuedBytes = 0;
     sentDelivery = unsentDelivery;
@@ -151,5 +266,6 @@ final class Subscription {
     pendingPoll = null;
     leaseExpiryNanos = poll.receivedNanos() + LEASE_TIMEOUT_NANOS;
     poll.replySink().accept(batch);
+    scheduleRevocation();
   }
 }

@@ -46,7 +46,7 @@ public final class AgentLoop {
     pages = new PageService(loop, cacheBytes, registry, "kiloshard.page");
     var network = new AgentNetwork(agent, loop);
     sharedPages = new SharedPageService(loop, cacheBytes / 2, registry, network);
-    publisher = new ChangePublisher(loop, pages.getCache());
+    publisher = new ChangePublisher(loop, pages.getCache(), registry, network);
     pacer =
         BatchPacer.start(
             config,

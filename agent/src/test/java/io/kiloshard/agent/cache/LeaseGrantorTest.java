@@ -28,7 +28,7 @@ class LeaseGrantorTest {
                       config.getNode("agent-0").getRpcAddress(),
                       RpcSecurity.from(config))
                   .join());
-      var poll = new ChangePoll(List.of(), List.of());
+      var poll = new ChangePoll(List.of(), List.of(), 0);
       Polling.waitUntil(
           "a lease is granted",
           () ->

@@ -3,6 +3,7 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
@@ -82,6 +83,9 @@ class PageSimulation implements PageSource {
   int pendingReadCount;
   int refusedReadCount;
 
+  /** The pages that a proxy would read again. */
+  int rejectedPageCount;
+
   final Set<Integer> queriedShardIds = new HashSet<>();
   int queryCount;
   int maxQueryLimit;
@@ -116,7 +120,9 @@ class PageSimulation implements PageSource {
                 index ->
                     new ChangePublisher(
                         channel.eventLoop(),
-                        index == 0 ? service.getCache() : new PageCache(channel.eventLoop(), 0)))
+                        index == 0 ? service.getCache() : new PageCache(channel.eventLoop(), 0),
+                        new SimpleMeterRegistry(),
+                        witness -> connectToWitness(index, witness)))
             .toList();
     IntStream.range(0, shardCount).forEach(_ -> addShard());
     boolean isSkewed = random.nextInt(4) == 0;
@@ -124,6 +130,11 @@ class PageSimulation implements PageSource {
       committedRows.put(key, 0L);
       bucketByKey.put(key, isSkewed && key % 7 > 0 ? 0 : random.nextInt(moves.getBucketCount()));
     }
+  }
+
+  /** Only a subscriber names witnesses. */
+  CompletableFuture<PublisherConnection> connectToWitness(int agentIndex, LoopAddress witness) {
+    throw new UnsupportedOperationException();
   }
 
   final void addShard() {
@@ -400,7 +411,7 @@ class PageSimulation implements PageSource {
             refusedReadCount++;
             return;
           }
-
+          rejectedPageCount += wholePage.crossShardAgeNanos() == 0 ? 1 : 0;
           if (!wholePage.queriedShardIds().isEmpty()) {
             // A proxy rejects a page during which lags may have gone unobserved.
             if (wholePage.crossShardAgeNanos()

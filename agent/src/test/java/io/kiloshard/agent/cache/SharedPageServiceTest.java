@@ -82,7 +82,7 @@ class SharedPageServiceTest {
     assertRecovery(simulation);
   }
 
-  private static void assertRecovery(SharedPageSimulation simulation) {
+  static void assertRecovery(SharedPageSimulation simulation) {
     simulation.resumeConnections();
     simulation.closePartitionedConnections();
     simulation.runAllEvents();

@@ -6,6 +6,8 @@ import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.WitnessTerm;
+import io.kiloshard.core.shard.WitnessTerm.Confirmation;
 import io.kiloshard.protocol.ChangeCodec;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -14,8 +16,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,10 +30,28 @@ import java.util.stream.Stream;
 
 /** Reads the pages through subscribers, over connections that delay messages and break. */
 final class SharedPageSimulation extends PageSimulation implements ChangeSubscriber.Network {
+  /** Each alters messages as if one rule of the revocation protocol were missing. */
+  enum Defect {
+    NONE,
+    SUBSCRIBER_IGNORES_REVOCATIONS,
+    SUBSCRIBER_IGNORES_EARLIER_REVOCATION,
+    SUBSCRIBER_KEEPS_LEASES_OF_EARLIER_TERM,
+    WITNESS_ACCEPTS_BEFORE_EXPIRY,
+    ONE_WITNESS_SUFFICES
+  }
+
   private final List<SharedPageService> services;
   private final List<FakeConnection> connections = new ArrayList<>();
+  private final Map<List<Integer>, FakeConnection> revocationConnections = new LinkedHashMap<>();
   private int readCount;
   boolean receivesPages = true;
+
+  /** Without witnesses, only its expiry ends a lease. */
+  boolean hasWitnesses;
+
+  Defect defect = Defect.NONE;
+  int acceptedRevocationCount;
+  int confirmationCount;
 
   SharedPageSimulation(
       Random random, int subscriberCount, int shardCount, int maxCacheBytes, int rowCount) {
@@ -64,6 +86,47 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
     }
   }
 
+  /** Makes nodes and links slow for about as long as a revocation takes. */
+  void runRandomSlowdown() {
+    switch (random.nextInt(200)) {
+      case 0 -> pauseSubscribers();
+      case 1 -> pauseAgent(random.nextInt(publishers.size()));
+      case 2, 3, 4 -> delayConnection();
+      case 5, 6 -> resumeConnections();
+      case 7, 8, 9, 10, 11, 12, 13, 14, 15, 16 -> advanceTime(1 + random.nextInt(6));
+      default -> runEvent();
+    }
+  }
+
+  /** Delays all messages to the subscribers until {@link #resumeConnections}. */
+  void pauseSubscribers() {
+    connections.forEach(connection -> connection.setDelayedQueue(connection.replies));
+  }
+
+  /** Delays all messages to one publisher and its witness until {@link #resumeConnections}. */
+  void pauseAgent(int agentIndex) {
+    streamAllConnections()
+        .filter(connection -> connection.publisher.equals(publishers.get(agentIndex)))
+        .forEach(connection -> connection.setDelayedQueue(connection.requests));
+  }
+
+  /** Runs {@code millis} of events, and only then delivers the messages to the subscribers. */
+  void runWithLatency(int millis) {
+    pauseSubscribers();
+    for (int step = 0; step < millis; step++) {
+      runAllEvents();
+      advanceTime(1);
+    }
+    resumeConnections();
+    List<Runnable> due = List.copyOf(events);
+    events.clear();
+    due.forEach(Runnable::run);
+  }
+
+  private Stream<FakeConnection> streamAllConnections() {
+    return Stream.concat(connections.stream(), revocationConnections.values().stream());
+  }
+
   /** Drops all further messages of a random connection, which neither end notices. */
   void partitionConnection() {
     if (!connections.isEmpty()) {
@@ -88,14 +151,14 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
   }
 
   void resumeConnections() {
-    connections.forEach(connection -> connection.setDelayedQueue(null));
+    streamAllConnections().forEach(connection -> connection.setDelayedQueue(null));
   }
 
   /** Makes each end of the partitioned connections notice that, at different times. */
   void closePartitionedConnections() {
     for (FakeConnection connection : connections) {
       if (connection.isPartitioned) {
-        events.add(connection.subscription::close);
+        events.add(connection::handleClose);
         events.add(() -> connection.failure.completeExceptionally(new IOException("closed")));
       }
     }
@@ -109,7 +172,7 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
 
   @Override
   public List<LoopAddress> listAgents(int shardId) {
-    return List.of(new LoopAddress(new Address("agent", 1), shardId % publishers.size()));
+    return List.of(new LoopAddress(new Address("agent", shardId % publishers.size()), 0));
   }
 
   @Override
@@ -126,14 +189,28 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
 
   @Override
   public CompletableFuture<PublisherConnection> connect(LoopAddress agent) {
-    var connection = new FakeConnection(publishers.get(agent.loopIndex()));
+    var connection = new FakeConnection(agent);
+    connection.subscription =
+        connection.publisher.addSubscription(() -> connection.isPartitioned = true);
     connections.add(connection);
     return CompletableFuture.completedFuture(connection);
   }
 
+  @Override
+  public List<LoopAddress> listWitnessCandidates() {
+    return hasWitnesses ? List.copyOf(listAllAgents()) : List.of();
+  }
+
+  @Override
+  CompletableFuture<PublisherConnection> connectToWitness(int agentIndex, LoopAddress witness) {
+    return CompletableFuture.completedFuture(
+        revocationConnections.computeIfAbsent(
+            List.of(agentIndex, witness.agent().port()), _ -> new FakeConnection(witness)));
+  }
+
   private final class FakeConnection implements PublisherConnection {
     final CompletableFuture<Void> failure = new CompletableFuture<>();
-    final Subscription subscription;
+    Subscription subscription;
     private final ChangePublisher publisher;
     private final Deque<Runnable> requests = new ArrayDeque<>();
     private final Deque<Runnable> replies = new ArrayDeque<>();
@@ -142,9 +219,52 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
     /** The direction whose messages wait, if any. */
     Deque<Runnable> delayedQueue;
 
-    FakeConnection(ChangePublisher publisher) {
-      this.publisher = publisher;
-      subscription = publisher.addSubscription(() -> isPartitioned = true);
+    private long subscriberTermId;
+    private long confirmedTermId;
+
+    FakeConnection(LoopAddress agent) {
+      publisher = publishers.get(agent.agent().port());
+    }
+
+    void handleClose() {
+      publisher.witness.endTerm(confirmedTermId);
+      subscription.close();
+    }
+
+    @Override
+    public void beginTerm(WitnessTerm term) {
+      subscriberTermId = term.id();
+      sendMessage(requests, () -> subscription.beginTerm(term));
+    }
+
+    @Override
+    public CompletableFuture<Confirmation> confirmTerm(long termId) {
+      confirmationCount++;
+      return callPublisher(
+          sink -> {
+            confirmedTermId = termId;
+            Confirmation confirmation = publisher.witness.confirmTerm(termId);
+            sink.accept(
+                defect == Defect.SUBSCRIBER_IGNORES_REVOCATIONS
+                    ? new Confirmation(confirmation.durationNanos(), List.of())
+                    : confirmation);
+          });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> revokeLeases(WitnessTerm.Revocation revocation) {
+      if (defect == Defect.ONE_WITNESS_SUFFICES && !publisher.equals(publishers.getFirst())) {
+        return CompletableFuture.completedFuture(publisher.equals(publishers.get(1)));
+      }
+      return callPublisher(
+          sink -> {
+            CompletableFuture<Boolean> result = publisher.witness.revokeLeases(revocation);
+            if (defect == Defect.WITNESS_ACCEPTS_BEFORE_EXPIRY) {
+              result.complete(true);
+            }
+            result.thenAccept(isAccepted -> acceptedRevocationCount += isAccepted ? 1 : 0);
+            result.thenAccept(sink);
+          });
     }
 
     @Override
@@ -154,10 +274,22 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
 
     @Override
     public CompletableFuture<ChangeBatch> pollChanges(ChangePoll poll) {
-      return callPublisher(
-          sink ->
-              publisher.handlePoll(
-                  subscription, poll, batch -> sink.accept(encodeAndDecode(batch))));
+      return this.<ChangeBatch>callPublisher(
+              sink ->
+                  publisher.handlePoll(
+                      subscription, poll, batch -> sink.accept(encodeAndDecode(batch))))
+          .thenApply(this::applyDefect);
+    }
+
+    private ChangeBatch applyDefect(ChangeBatch batch) {
+      return new ChangeBatch(
+          batch.changes(),
+          batch.leases(),
+          batch.pendingWrites(),
+          defect == Defect.SUBSCRIBER_KEEPS_LEASES_OF_EARLIER_TERM
+              ? subscriberTermId
+              : batch.termId(),
+          batch.followsRevocation() && defect != Defect.SUBSCRIBER_IGNORES_EARLIER_REVOCATION);
     }
 
     @Override

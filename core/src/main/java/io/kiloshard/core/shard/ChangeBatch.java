@@ -9,9 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reply to a {@link ChangePoll}: all changes since the previous batch, and the leases and
  * pending writes that replace the previous ones.
+ *
+ * @param termId that of the {@link WitnessTerm} in which {@code leases} can be revoked
+ * @param followsRevocation whether writes have stopped waiting for the previous leases
  */
 public record ChangeBatch(
-    List<Change> changes, List<Lease> leases, List<PendingWrite> pendingWrites) {
+    List<Change> changes,
+    List<Lease> leases,
+    List<PendingWrite> pendingWrites,
+    long termId,
+    boolean followsRevocation) {
   /**
    * A write that may already be visible, or belong to a partly visible transaction, although its
    * change is not published. A page must wait for it or query its buckets.
@@ -62,7 +69,7 @@ public record ChangeBatch(
   /**
    * Until {@link #DURATION_NANOS} after the poll was sent, the shard acknowledges no write that the
    * subscriber watches before the subscriber has its change, and releases only the buckets of
-   * {@code exports}.
+   * {@code exports}. A {@link WitnessTerm.Revocation} ends only the first promise.
    *
    * @param epoch the shard's agent epoch. Rows that were read in another one are invalid
    * @param buckets those that the shard owns

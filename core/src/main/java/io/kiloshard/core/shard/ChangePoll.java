@@ -7,5 +7,8 @@ import java.util.List;
  *
  * @param uncachedPartitionHashes the partitions whose watches end
  * @param formats those of recently read listings, in which writes should return their rows
+ * @param minRevocationTimeoutNanos how long the publisher must wait for the next poll before it
+ *     revokes leases
  */
-public record ChangePoll(List<Long> uncachedPartitionHashes, List<RowFormat> formats) {}
+public record ChangePoll(
+    List<Long> uncachedPartitionHashes, List<RowFormat> formats, long minRevocationTimeoutNanos) {}
