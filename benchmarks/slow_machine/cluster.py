@@ -25,6 +25,8 @@ METRICS = {
     "page_fallbacks": "kiloshard_proxy_page_fallbacks_total",
     "cache_shard_queries": "kiloshard_shared_page_shard_queries_total",
     "cache_change_batches": "kiloshard_shared_page_change_batches_total",
+    "lease_confirmations": "kiloshard_shared_page_confirmations_total",
+    "lease_revocations": "kiloshard_shared_page_revocations_total",
     "isolated_statements": "kiloshard_agent_isolated_statements_total",
     "rejected_statements": "kiloshard_agent_rejected_statements_total",
 }
@@ -85,6 +87,9 @@ class Cluster:
         entries = (self.directory / "cluster" / "cluster.yaml").read_text().split("- name: ")
         served = [entry for entry in entries if f'agent: "{agent_name}"' in entry]
         return {agent_name, *(entry.split('"')[1] for entry in served)}
+
+    def find_pids(self, node_names: set[str]) -> list[int]:
+        return [node["pid"] for node in self.status["nodes"] if node["name"] in node_names]
 
     def find_buckets(self, node_names: set[str]) -> list[int]:
         """Returns the buckets of the shards whose primary or synchronous standby is in node_names."""

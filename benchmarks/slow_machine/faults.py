@@ -15,6 +15,8 @@ from threading import Event
 
 from slow_machine.cluster import Cluster, sleep_until
 
+ROTATION_SECONDS = 10
+ROTATION_COUNT = 3
 REPEATABLE_READ_SCRIPT = r"""\set first random(1, 1000)
 \set second random(1, 1000)
 BEGIN ISOLATION LEVEL REPEATABLE READ;
@@ -36,6 +38,13 @@ class DutyCycle:
     stopped_millis: int
     period_millis: int
     is_proxy: bool = False
+    is_rotating: bool = False
+
+    def describe_fault(self) -> str:
+        subject = "the last proxy" if self.is_proxy else "one agent and its PostgreSQL"
+        if self.is_rotating:
+            subject = f"two machines, which change every {ROTATION_SECONDS} s,"
+        return f"{subject} stopped for {self.stopped_millis} ms of every {self.period_millis}"
 
 
 DUTY_CYCLES = {
@@ -45,6 +54,7 @@ DUTY_CYCLES = {
     "quarter-speed": DutyCycle(15, 20),
     "tenth-speed": DutyCycle(45, 50),
     "slow-proxy": DutyCycle(200, 400, is_proxy=True),
+    "rotating-200": DutyCycle(200, 400, is_rotating=True),
 }
 
 
@@ -84,6 +94,26 @@ def run_duty_cycle(root_pids: list[int], cycle: DutyCycle, end_time: float, canc
         sleep_until(stop_time + cycle.period_millis / 1000)
     share = sum(stop_durations) / (time.time() - start_time)
     return f"{len(pids)} processes stopped {share:.0%} of the time, for at most {max(stop_durations) * 1000:.0f} ms"
+
+
+def choose_rotating_agents(first_agent: str, agent_count: int) -> list[str]:
+    """Returns an even number of agents, in the order of their turns. At least half of the cluster stays healthy."""
+    first_index = int(first_agent.removeprefix("agent-"))
+    count = min(2 * ROTATION_COUNT, agent_count // 4 * 2)
+    order = [*range(0, agent_count, 2), *range(1, agent_count, 2)]
+    return [f"agent-{(first_index + offset) % agent_count}" for offset in order[:count]]
+
+
+def run_rotation(
+    pids_by_turn: list[list[int]], cycle: DutyCycle, start_time: float, end_time: float, cancellation: Event
+) -> str:
+    """Runs cycle from start_time on each entry of pids_by_turn for ROTATION_SECONDS, and then starts again."""
+    sleep_until(start_time)
+    notes: list[str] = []
+    while time.time() < end_time and not cancellation.is_set():
+        turn_end_time = min(end_time, start_time + (len(notes) + 1) * ROTATION_SECONDS)
+        notes.append(run_duty_cycle(pids_by_turn[len(notes) % len(pids_by_turn)], cycle, turn_end_time, cancellation))
+    return "; ".join(notes)
 
 
 def run_pgbench(url: str, name: str, script: str, rate: int, seconds: int) -> str:

@@ -32,8 +32,8 @@ class Result:
     notes: list[str]
 
     def format_ratio(self, operation: str, percentile: int) -> str:
-        """Compares the fault window with the baseline, on the healthy shards."""
-        key = f"{operation}/healthy"
+        """Compares the fault window with the baseline, on the healthy shards. A merchant page needs all shards."""
+        key = f"{operation}/{'slow' if operation == 'merchant_page' else 'healthy'}"
         if key not in self.baseline or key not in self.fault:
             return "-"
         before, during = (getattr(window[key], f"p{percentile}_millis") for window in (self.baseline, self.fault))
@@ -74,8 +74,8 @@ def print_result(result: Result) -> None:
 
 def print_summary(results: list[Result]) -> None:
     # Any coupling raises p99 to the duration of one stop, so p90 shows how many writes it affects.
-    columns = (("writes", 99), ("get_order", 99), ("writes", 90), ("main", 99))
-    row_format = "{:28}" + " {:>17}" * len(columns) + " {:>8}" * 4
+    columns = (("writes", 99), ("get_order", 99), ("writes", 90), ("main", 99), ("merchant_page", 99))
+    row_format = "{:28}" + " {:>18}" * len(columns) + " {:>8}" * 4
     print("\nLatency on healthy shards in ms, fault/baseline")
     titles = (f"{operation} p{percentile}" for operation, percentile in columns)
     print(row_format.format("scenario", *titles, "goodput", "cuts/s", "errors", "recovery"))

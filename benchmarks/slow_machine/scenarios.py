@@ -16,7 +16,8 @@ from threading import Event
 
 from slow_machine.cluster import CPU_STATES, Cluster, Json, LAUNCHER, METRICS, sleep_until
 from slow_machine.faults import (
-    DEEP_CURSOR_SCRIPT, DUTY_CYCLES, REPEATABLE_READ_SCRIPT, add_shard, run_duty_cycle, run_pgbench,
+    DEEP_CURSOR_SCRIPT, DUTY_CYCLES, REPEATABLE_READ_SCRIPT, ROTATION_COUNT, ROTATION_SECONDS, add_shard,
+    choose_rotating_agents, run_duty_cycle, run_pgbench, run_rotation,
 )
 from slow_machine.generators import GENERATOR_THREAD_COUNT, Generator, Interval, merge_intervals, stop_process
 from slow_machine.results import Result, Statistics
@@ -30,11 +31,7 @@ PROBE_RATES = {
 }
 COMPONENTS = {
     "healthy": "no fault; its ratios are the noise",
-    **{
-        name: f"{'the last proxy' if cycle.is_proxy else 'one agent and its PostgreSQL'} stopped for "
-        f"{cycle.stopped_millis} ms of every {cycle.period_millis}"
-        for name, cycle in DUTY_CYCLES.items()
-    },
+    **{name: cycle.describe_fault() for name, cycle in DUTY_CYCLES.items()},
     "aggregates": "--reader-rate merchant_total queries per second",
     "repeatable-read": "--reader-rate REPEATABLE READ transactions per second, of two accounts each",
     "deep-cursors": "--cursor-rate keyset pages per second, deep in the 20 largest listings",
@@ -61,6 +58,8 @@ def create_schedule(components: set[str], options: argparse.Namespace) -> Schedu
     fault_seconds = 10 if "overload" in components else options.fault_seconds
     if components & {"shard-add", "cold-start"}:
         fault_seconds = max(30, fault_seconds)
+    if "rotating-200" in components:
+        fault_seconds = max(ROTATION_COUNT * ROTATION_SECONDS, fault_seconds)
     is_cold = "cold-start" in components
     baseline = range(0) if is_cold else range(WARM_UP_SECONDS, WARM_UP_SECONDS + options.baseline_seconds)
     fault = range(baseline.stop, baseline.stop + fault_seconds)
@@ -117,7 +116,11 @@ class ScenarioRun:
         self.components = set(scenario.split("+"))
         self.schedule = create_schedule(self.components, self.options)
         self.offered_rate: int = self.options.rate or int(cluster.ceiling * self.options.share)
-        self.machine_nodes = cluster.find_machine_nodes(self.options.slow_agent)
+        self.slow_agents = [self.options.slow_agent]
+        if "rotating-200" in self.components:
+            self.slow_agents = choose_rotating_agents(self.options.slow_agent, self.options.shards)
+        # The shards of a machine count as slow also between its turns.
+        self.slow_nodes = {name for agent in self.slow_agents for name in cluster.find_machine_nodes(agent)}
         self.generators: dict[str, Generator] = {}
         self.resources = contextlib.ExitStack()
         self.start_time = 0
@@ -125,7 +128,7 @@ class ScenarioRun:
     def start_generator(
         self, name: str, urls: list[str], mix: str, rate: int, connection_count: int, spare_count: int, seconds: range
     ) -> None:
-        buckets = ",".join(map(str, self.cluster.find_buckets(self.machine_nodes)))
+        buckets = ",".join(map(str, self.cluster.find_buckets(self.slow_nodes)))
         generator = Generator(
             self.cluster, name, urls, "--mix", mix, "--rate", rate, "--affected-buckets", buckets,
             "--connections", connection_count, "--spare-connections", spare_count,
@@ -164,9 +167,17 @@ class ScenarioRun:
         self.resources.callback(cancellation.set)
         tasks = []
         for cycle in (DUTY_CYCLES[name] for name in self.components & DUTY_CYCLES.keys()):
-            names = {cluster.get_nodes("proxy")[-1]["name"]} if cycle.is_proxy else self.machine_nodes
-            pids = [node["pid"] for node in cluster.status["nodes"] if node["name"] in names]
-            tasks.append(executor.submit(run_duty_cycle, pids, cycle, self.start_time + fault.stop, cancellation))
+            start_time, end_time = time.time(), self.start_time + fault.stop
+            if cycle.is_rotating:
+                machines = [cluster.find_pids(cluster.find_machine_nodes(agent)) for agent in self.slow_agents]
+                # The two machines stop together for half of each stop.
+                for index, offset_seconds in enumerate((0, cycle.stopped_millis / 2000)):
+                    tasks.append(executor.submit(
+                        run_rotation, machines[index::2], cycle, start_time + offset_seconds, end_time, cancellation
+                    ))
+            else:
+                names = {cluster.get_nodes("proxy")[-1]["name"]} if cycle.is_proxy else self.slow_nodes
+                tasks.append(executor.submit(run_duty_cycle, cluster.find_pids(names), cycle, end_time, cancellation))
         for name, script, rate in (
             ("repeatable-read", REPEATABLE_READ_SCRIPT, options.reader_rate),
             ("deep-cursors", DEEP_CURSOR_SCRIPT, options.cursor_rate),
