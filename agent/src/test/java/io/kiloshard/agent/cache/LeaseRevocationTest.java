@@ -121,9 +121,11 @@ class LeaseRevocationTest {
   @Example
   void subscriberThatAlwaysAcknowledgesLateStillFinishesItsPages() {
     SharedPageSimulation simulation = createWarmSimulation(4, false);
-    simulation.advanceTime(20);
-    simulation.startRead(0, NO_CURSOR, 20);
-    for (int round = 0; round < 40 && simulation.pendingReadCount > 0; round++) {
+    simulation.rejectedPageCount = 0;
+    for (int round = 0; round < 40; round++) {
+      if (round == 3) {
+        simulation.startRead(0, NO_CURSOR, 20);
+      }
       simulation.startWrite(0, false, false);
       simulation.runWithLatency(40);
     }
