@@ -5,6 +5,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.ShardExecutor;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -34,7 +35,7 @@ final class CopyScheduler {
             agent.getConfig().getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0,
             CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0,
             new LatencyLimit(() -> AgentLoad.countStatements(agent)),
-            System::nanoTime);
+            Environment::getNanos);
   }
 
   void waitForAdmission(ShardRuntime source) throws InterruptedException {

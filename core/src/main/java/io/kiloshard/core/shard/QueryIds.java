@@ -1,6 +1,6 @@
 package io.kiloshard.core.shard;
 
-import java.util.concurrent.ThreadLocalRandom;
+import io.kiloshard.core.concurrent.Environment;
 
 /**
  * The layout of a request's query ID. Its upper bits identify the client session in the whole
@@ -14,7 +14,7 @@ public final class QueryIds {
 
   /** The result is also the query ID of the session's requests that cannot be cancelled. */
   public static long createSessionId() {
-    return ThreadLocalRandom.current().nextLong() << STATEMENT_BITS;
+    return Environment.getRandom().nextLong() << STATEMENT_BITS;
   }
 
   public static long createQueryId(long sessionId, long statementNumber) {
