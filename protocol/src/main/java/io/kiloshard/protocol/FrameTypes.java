@@ -14,7 +14,12 @@ public final class FrameTypes {
   /** As {@link #PROXY_REQUEST}, but it uses no dictionary, because it can be overtaken. */
   public static final byte LARGE_REQUEST = 31;
 
+  /**
+   * A subscriber's shard request. Its reply begins with the newest int64 timestamp that it reveals.
+   */
   public static final byte REQUEST = 32;
+
+  /** A subscriber's request for changes. Its reply begins like that of {@link #REQUEST}. */
   public static final byte POLL = 33;
 
   /** A one-way {@link ChangeCodec.Watch}. */

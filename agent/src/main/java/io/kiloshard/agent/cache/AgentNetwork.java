@@ -67,7 +67,11 @@ public final class AgentNetwork implements ChangeSubscriber.Network {
         || connection.isCompletedExceptionally()
         || connection.isDone() && !connection.join().isOpen()) {
       connection =
-          RpcConnection.connect(loop, address, security).thenApply(RpcPublisherConnection::new);
+          RpcConnection.connect(loop, address, security)
+              .thenApply(
+                  open ->
+                      new RpcPublisherConnection(
+                          open, agent.getClock(loop)::observeCachedTimestamp));
       connections.put(address, connection);
     }
     return connection.thenApply(open -> open);

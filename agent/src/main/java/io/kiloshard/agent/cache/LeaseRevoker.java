@@ -60,7 +60,6 @@ final class LeaseRevoker {
 
   /** Completes once a majority of the witnesses has accepted the revocation, if ever. */
   CompletableFuture<Void> revokeLeases(WitnessTerm term, long batchNumber) {
-    revocationCount++;
     var revocation = new WitnessTerm.Revocation(term.id(), term.subscriptionId(), batchNumber);
     var result = new CompletableFuture<Void>();
     var missingCount = new AtomicInteger(WitnessTerm.computeMajority(term.witnesses().size()));
@@ -71,6 +70,7 @@ final class LeaseRevoker {
           .thenAccept(
               isAccepted -> {
                 if (isAccepted && missingCount.decrementAndGet() == 0) {
+                  revocationCount++;
                   result.complete(null);
                 }
               });

@@ -11,15 +11,22 @@ import io.kiloshard.protocol.FrameTypes;
 import io.kiloshard.protocol.ShardReplyCodec;
 import io.kiloshard.protocol.ShardRequestCodec;
 import io.kiloshard.protocol.WitnessCodec;
+import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** A {@link PublisherConnection} over the network. Confined to the event loop. */
 final class RpcPublisherConnection implements PublisherConnection {
   private final RpcConnection connection;
+  private final LongConsumer timestampListener;
   private final ChangeCodec changeCodec = new ChangeCodec();
   private final ShardRequestCodec requestCodec = new ShardRequestCodec();
 
-  RpcPublisherConnection(RpcConnection connection) {
+  /**
+   * {@code timestampListener} gets the newest commit that a reply reveals, before its caller does.
+   */
+  RpcPublisherConnection(RpcConnection connection, LongConsumer timestampListener) {
+    this.timestampListener = timestampListener;
     this.connection = connection;
   }
 
@@ -33,7 +40,9 @@ final class RpcPublisherConnection implements PublisherConnection {
   @Override
   public CompletableFuture<ChangeBatch> pollChanges(ChangePoll poll) {
     return connection.call(
-        FrameTypes.POLL, output -> changeCodec.encodePoll(output, poll), changeCodec::decodeBatch);
+        FrameTypes.POLL,
+        output -> changeCodec.encodePoll(output, poll),
+        input -> changeCodec.decodeBatch(readTimestamp(input)));
   }
 
   @Override
@@ -42,7 +51,7 @@ final class RpcPublisherConnection implements PublisherConnection {
         .call(
             FrameTypes.REQUEST,
             output -> requestCodec.encodeRequest(output, request),
-            ShardReplyCodec::decodeReply)
+            input -> ShardReplyCodec.decodeReply(readTimestamp(input)))
         .exceptionally(
             _ -> {
               // A request that was encoded but not decoded leaves the two dictionaries different.
@@ -80,5 +89,10 @@ final class RpcPublisherConnection implements PublisherConnection {
   public void unsubscribe() {
     connection.sendFrame(FrameTypes.UNSUBSCRIBE, _ -> {});
     connection.close();
+  }
+
+  private ByteBuf readTimestamp(ByteBuf input) {
+    timestampListener.accept(input.readLong());
+    return input;
   }
 }

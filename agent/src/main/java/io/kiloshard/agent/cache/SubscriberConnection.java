@@ -2,8 +2,10 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
+import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.protocol.ChangeCodec;
 import io.kiloshard.protocol.FrameTypes;
@@ -13,7 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the subscription and witness messages of one connection from another agent. */
 public final class SubscriberConnection implements RpcHandler {
+  /** Reads the clocks of the event loop's shards. */
+  public interface CommitTimestamps {
+    /** Returns the highest timestamp of a commit that can be visible in {@code buckets}, or 0. */
+    long findNewestTimestamp(int shardId, BucketSet buckets);
+  }
+
   private final ChangePublisher publisher;
+  private final CommitTimestamps timestamps;
   private final RpcPeer peer;
   private final ChangeCodec codec = new ChangeCodec();
 
@@ -22,7 +31,9 @@ public final class SubscriberConnection implements RpcHandler {
 
   private long confirmedTermId = WitnessTerm.INITIAL_ID;
 
-  public SubscriberConnection(ChangePublisher publisher, RpcPeer peer) {
+  public SubscriberConnection(
+      ChangePublisher publisher, CommitTimestamps timestamps, RpcPeer peer) {
+    this.timestamps = timestamps;
     this.publisher = publisher;
     this.peer = peer;
   }
@@ -34,7 +45,11 @@ public final class SubscriberConnection implements RpcHandler {
           publisher.handlePoll(
               getSubscription(),
               codec.decodePoll(payload),
-              batch -> peer.sendReply(requestId, output -> codec.encodeBatch(output, batch)));
+              batch ->
+                  peer.sendReply(
+                      requestId,
+                      output ->
+                          codec.encodeBatch(output.writeLong(findNewestTimestamp(batch)), batch)));
       case FrameTypes.WATCH -> {
         ChangeCodec.Watch watch = ChangeCodec.decodeWatch(payload);
         publisher.watchPartition(getSubscription(), watch.partitionHash(), watch.tableSlot());
@@ -62,6 +77,18 @@ public final class SubscriberConnection implements RpcHandler {
     if (subscription != null) {
       subscription.close();
     }
+  }
+
+  /** Other changes carry no rows, and so reveal a commit only through a query. */
+  private long findNewestTimestamp(ChangeBatch batch) {
+    long timestamp = 0;
+    for (ChangeBatch.Change change : batch.changes()) {
+      if (change instanceof ChangeBatch.PartitionChange write) {
+        timestamp =
+            Math.max(timestamp, timestamps.findNewestTimestamp(write.shardId(), write.buckets()));
+      }
+    }
+    return timestamp;
   }
 
   private void confirmTerm(int requestId, long termId) {

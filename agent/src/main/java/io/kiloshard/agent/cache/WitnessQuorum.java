@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.netty.channel.EventLoop;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /**
@@ -110,7 +110,7 @@ final class WitnessQuorum {
     if (isConnected && count <= members.size() && isMajority(responsiveCount)) {
       return false;
     }
-    termId = ThreadLocalRandom.current().nextLong(WitnessTerm.INITIAL_ID + 1, Long.MAX_VALUE);
+    termId = Environment.getRandom().nextLong(WitnessTerm.INITIAL_ID + 1, Long.MAX_VALUE);
     members = new ArrayList<>();
     for (LoopAddress address : chosen.subList(0, count)) {
       members.add(new Member(address, Objects.requireNonNull(connections.get(address))));

@@ -87,12 +87,14 @@ final class ProxyConnection implements RpcHandler, PageSource {
           startRequest(
               codec.decodeRequest(payload),
               ClusterClock.UNKNOWN,
-              (reply, _) ->
+              (reply, revealedTimestamp) ->
                   peer.sendUnorderedReply(
-                      requestId, output -> ShardReplyCodec.encodeReply(output, reply)));
+                      requestId,
+                      output ->
+                          ShardReplyCodec.encodeReply(output.writeLong(revealedTimestamp), reply)));
       default -> {
         if (subscriber == null) {
-          subscriber = new SubscriberConnection(publisher, peer);
+          subscriber = new SubscriberConnection(publisher, this::findNewestTimestamp, peer);
         }
         subscriber.handleRequest(type, requestId, payload);
       }
@@ -137,12 +139,14 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private long findNewestTimestamp(ShardGroup group) {
     long timestamp = clock.getCachedTimestamp();
     for (var assignment : group.getAssignments()) {
-      ShardExecutor executor = findExecutor(assignment.shardId());
-      if (executor != null) {
-        timestamp = Math.max(timestamp, getClock(executor).getNewestTimestamp(BucketSet.ALL));
-      }
+      timestamp = Math.max(timestamp, findNewestTimestamp(assignment.shardId(), BucketSet.ALL));
     }
     return timestamp;
+  }
+
+  private long findNewestTimestamp(int shardId, BucketSet buckets) {
+    ShardExecutor executor = findExecutor(shardId);
+    return executor == null ? 0 : getClock(executor).getNewestTimestamp(buckets);
   }
 
   private static ShardClock getClock(ShardExecutor executor) {

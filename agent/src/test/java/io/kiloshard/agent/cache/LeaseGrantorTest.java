@@ -27,7 +27,8 @@ class LeaseGrantorTest {
                       group.next(),
                       config.getNode("agent-0").getRpcAddress(),
                       RpcSecurity.from(config))
-                  .join());
+                  .join(),
+              _ -> {});
       var poll = new ChangePoll(List.of(), List.of(), 0);
       Polling.waitUntil(
           "a lease is granted",

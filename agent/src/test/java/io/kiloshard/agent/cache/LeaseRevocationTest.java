@@ -42,7 +42,6 @@ class LeaseRevocationTest {
             .filter(seed -> !runIsolationSimulation(seed, defect).violations.isEmpty())
             .findFirst()
             .orElse(-1);
-    System.out.println("DEFECT " + defect + " " + failingSeed);
     assertThat(failingSeed).isNotNegative();
   }
 

@@ -227,6 +227,20 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Returns the sum of the metric {@code name} over all labels and all nodes with {@code role}. */
+  public double sumMetric(Role role, String name) throws IOException, InterruptedException {
+    double sum = 0;
+    for (NodeConfig node : getConfig().getNodes(role)) {
+      sum +=
+          readMetrics(node.name())
+              .lines()
+              .filter(line -> line.startsWith(name))
+              .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+              .sum();
+    }
+    return sum;
+  }
+
   public String readLog(String nodeName) throws IOException {
     return Files.readString(openLocalCluster().getRunDirectory().getLogFile(nodeName));
   }

@@ -1,5 +1,9 @@
 package io.kiloshard.tests.paging;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
@@ -11,6 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** Repeats {@link PageCacheTest} with one agent caching each listing for all shards. */
 class SharedPageCacheTest extends PageCacheTest {
+  private static final String REVOCATIONS = "kiloshard_shared_page_revocations_total";
+
   SharedPageCacheTest() throws SQLException {}
 
   @Override
@@ -28,6 +34,37 @@ class SharedPageCacheTest extends PageCacheTest {
       Sql.assertSqlState("57014", waiter, page.formatted(51));
       Sql.executeSql(locker, "ROLLBACK");
     }
+  }
+
+  @Test
+  void writesRevokeTheLeasesOfAPausedAgentWhosePagesThenShowThem() throws Exception {
+    double initialCount = cluster.sumMetric(Role.AGENT, REVOCATIONS);
+    for (int pausedIndex = 0; pausedIndex < 2; pausedIndex++) {
+      String pausedAgent = "agent-" + pausedIndex;
+      NodeConfig healthyShard =
+          cluster.getConfig().getNodes(Role.SHARD).stream()
+              .filter(node -> !pausedAgent.equals(node.agent()))
+              .findFirst()
+              .orElseThrow();
+      long buyer;
+      try (Connection shard = cluster.openShardConnection(healthyShard.name())) {
+        buyer = Sql.queryLong(shard, "SELECT min(buyer) FROM pages.buyers WHERE buyer > 20");
+      }
+      warmCache();
+
+      cluster.pauseNode(pausedAgent);
+      try {
+        schema.executeOnBoth(
+            "INSERT INTO orders VALUES (%1$d, -7001, 0, '2040-01-01Z'), (%1$d, -7002, 1, '2040-01-01Z')"
+                .formatted(buyer));
+      } finally {
+        cluster.resumeNode(pausedAgent);
+      }
+
+      assertPagesAreCurrent();
+      schema.executeOnBoth("DELETE FROM orders WHERE id IN (-7001, -7002)");
+    }
+    assertThat(cluster.sumMetric(Role.AGENT, REVOCATIONS)).isGreaterThan(initialCount);
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.kiloshard.tests.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
@@ -118,16 +117,6 @@ class CombinedReadsTest {
   }
 
   private double countCombinedReads() throws Exception {
-    double count = 0;
-    for (NodeConfig agent : cluster.getConfig().getNodes(Role.AGENT)) {
-      count +=
-          cluster
-              .readMetrics(agent.name())
-              .lines()
-              .filter(line -> line.startsWith("kiloshard_agent_combined_reads_total"))
-              .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-              .sum();
-    }
-    return count;
+    return cluster.sumMetric(Role.AGENT, "kiloshard_agent_combined_reads_total");
   }
 }
