@@ -9,7 +9,8 @@ import io.kiloshard.agent.admission.RowQueues.Turn;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.cache.ReplyFence;
-import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.commit.AsynchronousCommits;
+import io.kiloshard.agent.commit.CommitPipeline;
 import io.kiloshard.agent.escrow.EscrowPart;
 import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
@@ -18,7 +19,6 @@ import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
@@ -34,7 +34,6 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
@@ -54,17 +53,12 @@ import org.jspecify.annotations.Nullable;
  * open nor prepared. Confined to the event loop.
  */
 public final class Transaction extends TransactionPart {
-  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
-
   final Object origin;
-  final long startNanos = System.nanoTime();
 
   private final ShardResources shard;
-  private final PreparedFinisher finisher;
-  private final AsynchronousCommits asynchronousCommits;
   private final TableDrains tableDrains;
-  private final SharedSessionLocks sharedLocks;
   private final PinnedBackend backend;
+  private final SessionLockHolder sessionLock;
   private final EscrowPart escrow;
 
   private final IsolationCheck isolationCheck;
@@ -87,10 +81,6 @@ public final class Transaction extends TransactionPart {
   private boolean isContended;
   private boolean hasCalledNextval;
   private boolean hasCheckedConstraints;
-  private boolean holdsSessionLock;
-
-  /** The reason why the session-level advisory lock is about to be released. */
-  private @Nullable SqlException revocation;
 
   /** Whether the next holder of a contended row can probably continue before this one's flush. */
   private boolean commitsAsynchronously;
@@ -98,8 +88,6 @@ public final class Transaction extends TransactionPart {
   Transaction(
       ShardResources shard,
       PartTable<Transaction> table,
-      PreparedFinisher finisher,
-      AsynchronousCommits asynchronousCommits,
       ShardEscrow shardEscrow,
       TableDrains tableDrains,
       SharedSessionLocks sharedLocks,
@@ -107,13 +95,11 @@ public final class Transaction extends TransactionPart {
       Object origin) {
     super(table, id);
     this.tableDrains = tableDrains;
-    this.sharedLocks = sharedLocks;
     this.shard = shard;
-    this.finisher = finisher;
-    this.asynchronousCommits = asynchronousCommits;
     this.origin = origin;
 
     backend = new PinnedBackend(shard);
+    sessionLock = new SessionLockHolder(shard, sharedLocks, backend, id);
     escrow = new EscrowPart(shardEscrow, id, new EscrowBackend(backend));
     isolationCheck = new IsolationCheck(shard.isolation());
     fetchAdmission = new FetchAdmission(shard);
@@ -143,9 +129,8 @@ public final class Transaction extends TransactionPart {
   void executeStatement(PendingStatement statement, Participation participation) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
-    if (statement.profile.checksSessionLock
-        && (backend.getPid() != 0 || sharedLocks.findLock(id) != null)) {
-      enqueueOpenRequest(statement, () -> checkSessionLock(statement));
+    if (sessionLock.isCheck(statement)) {
+      enqueueOpenRequest(statement, () -> sessionLock.runCheck(statement));
       return;
     }
     enqueueOpenRequest(
@@ -156,58 +141,21 @@ public final class Transaction extends TransactionPart {
                 () -> admitStatement(statement, participation)));
   }
 
-  /** A failed check closes the session, so it waits for no fence, catalog change or cutover. */
-  private void checkSessionLock(PendingStatement statement) {
-    if (revocation != null) {
-      statement.completeWithError(revocation);
-      return;
-    }
-    holdsSessionLock = true;
-    shard.restartOnFailure(
-        sharedLocks.findLock(id) != null
-            ? sharedLocks.runCheck(statement)
-            : backend
-                .runStatement(statement, statement.createCommand())
-                .thenAccept(statement::completeWithReply));
-  }
-
   /** Tests whether this transaction exists only to hold or await a session-level advisory lock. */
   boolean isSessionLock() {
-    return holdsSessionLock || (lastStatement != null && lastStatement.profile.takesSessionLock);
+    return sessionLock.isConfirmed()
+        || (lastStatement != null && lastStatement.profile.takesSessionLock);
   }
 
-  private void acquireSessionLock(PendingStatement statement) {
-    shard.restartOnFailure(
-        sharedLocks
-            .tryAcquireLock(id, statement)
-            .thenAccept(
-                _ -> {
-                  if (!statement.isFinished()) {
-                    runStatement(statement);
-                  }
-                }));
-  }
-
-  /**
-   * Aborts the transaction without its proxy's request. A session-level advisory lock stays until
-   * the proxy has closed the session and rolled back, or has had the time for that.
-   */
+  /** Aborts the transaction without its proxy's request. */
   void revoke(SqlException error) {
-    if (!holdsSessionLock) {
-      abort(error);
-    } else if (revocation == null) {
-      revocation = error;
-      shard
-          .runtime()
-          .getEventLoop()
-          .schedule(() -> abort(error), AdvisoryLockCalls.GRACE_MILLIS, TimeUnit.MILLISECONDS);
-    }
+    sessionLock.revokeLock(error, this::abort);
   }
 
   /** See {@link TransactionControl#abortWait}. */
   void abortWait(Duration minAge, SqlException error) {
     PendingRequest request = getCurrentRequest();
-    if (request == null || System.nanoTime() - request.receivedNanos < minAge.toNanos()) {
+    if (request == null || table.host.getNanos() - request.receivedNanos < minAge.toNanos()) {
       return;
     }
     if (!isAutocommit && (request instanceof PendingStatement || request.equals(lastFetch))) {
@@ -222,7 +170,7 @@ public final class Transaction extends TransactionPart {
     usedTables = usedTables.union(statement.profile.listedTables);
     Runnable run =
         statement.profile.takesSessionLock && backend.getPid() == 0
-            ? () -> acquireSessionLock(statement)
+            ? () -> sessionLock.acquireLock(statement, this::runStatement)
             : () -> runStatement(statement);
     var admission = new Admission(shard, statement, ticket, run);
     Runnable admit =
@@ -288,7 +236,7 @@ public final class Transaction extends TransactionPart {
                   : reply;
           if (statement.needsCommit() && validReply instanceof Completed result) {
             shard.restartOnFailure(
-                checkConstraints(statement, /* isAwaited= */ false)
+                checkConstraints(statement)
                     .thenCompose(error -> probeWaiters(statement).thenApply(_ -> error))
                     .thenAccept(
                         error -> {
@@ -312,11 +260,12 @@ public final class Transaction extends TransactionPart {
                 reply ->
                     reply instanceof Completed commit
                         ? new Completed(
-                            result.rows(),
-                            result.commandTag(),
-                            0,
-                            result.notices(),
-                            commit.commitCounter())
+                                result.rows(),
+                                result.commandTag(),
+                                0,
+                                result.notices(),
+                                commit.commitCounter())
+                            .withTimestamp(commit.timestamp())
                         : reply));
   }
 
@@ -379,7 +328,7 @@ public final class Transaction extends TransactionPart {
 
   private CompletableFuture<@Nullable SqlException> lockAndCheck(PendingRequest request, End end) {
     if (!escrow.isUsed()) {
-      return checkConstraints(request, end);
+      return checkConstraints(request);
     }
     boolean allowsGroup =
         end.step() != Step.PREPARE && end.decisionShardIds().contains(end.shardId());
@@ -388,34 +337,21 @@ public final class Transaction extends TransactionPart {
         .thenCompose(
             error ->
                 error == null && request.abortError == null
-                    ? checkConstraints(request, end)
+                    ? checkConstraints(request)
                     : CompletableFuture.completedFuture(error));
   }
 
   /**
-   * Runs the deferred checks, which can wait for locks, before a step that others wait for or that
-   * could not be cancelled.
+   * Runs the deferred checks before the transaction gets its timestamp. They can wait for locks and
+   * read later commits, and the commit itself cannot be cancelled.
    */
-  private CompletableFuture<@Nullable SqlException> checkConstraints(
-      PendingRequest request, End end) {
-    return checkConstraints(
-        request,
-        end.step() == Step.LOCK_RESERVATIONS
-            || (end.step() == Step.COMMIT && commitsAsynchronously)
-            || end.step() == Step.COMMIT_WITH_DECISION
-            || (end.step() == Step.PREPARE && end.getPreparedName().isOneRound()));
-  }
-
-  private CompletableFuture<@Nullable SqlException> checkConstraints(
-      PendingRequest request, boolean isAwaited) {
+  private CompletableFuture<@Nullable SqlException> checkConstraints(PendingRequest request) {
     boolean hasChecks =
         shard
             .deferrableTables()
             .find(shard.runtime().getCatalog())
             .intersects(writes.getUnion().tables());
-    boolean needsCheck =
-        !hasCheckedConstraints
-            && (isAwaited ? hasChecks || changesCatalog : hasChecks && !changesCatalog);
+    boolean needsCheck = !hasCheckedConstraints && (hasChecks || changesCatalog);
     hasCheckedConstraints |= needsCheck;
     return needsCheck
         ? backend
@@ -437,55 +373,58 @@ public final class Transaction extends TransactionPart {
   }
 
   @Override
-  protected CompletableFuture<ShardReply> sendCommit(@Nullable End decision) {
-    if (escrow.commitsInGroup()) {
-      return escrow.commitInGroup(decision).thenApply(this::translateErrors);
-    }
-    Command mark =
-        decision == null
-            ? CommitCounter.createMarkCommand()
-            : CommitCounter.createDecisionCommand(List.of(id), decision.partnerCounters());
-    if (commitsAsynchronously && !changesCatalog && !escrow.isUsed()) {
-      // Without marks, the page cache would hold the next holder's reply until this commit has
-      // ended.
-      CompletableFuture<Void> marked =
-          decision == null ? shard.writes().markPending(id, _ -> false) : CompletableFuture.allOf();
-      return marked
-          .thenCompose(
-              _ ->
-                  backend.commitAsynchronously(
-                      mark, new Command(COMMIT), asynchronousCommits, writes))
-          .thenApply(this::translateErrors);
-    }
-    return runCommit(() -> backend.commit(List.of(), mark, new Command(COMMIT)))
+  protected CompletableFuture<ShardReply> runCommit(List<End> decisions) {
+    return (escrow.commitsInGroup()
+            ? escrow.commitInGroup(writes, decisions)
+            : super.runCommit(decisions))
         .thenApply(this::translateErrors);
+  }
+
+  @Override
+  protected CompletableFuture<ShardReply> sendCommit(long timestamp, List<End> decisions) {
+    CommitPipeline commits = shard.commits();
+    if (!commitsAsynchronously || changesCatalog || escrow.isUsed()) {
+      return publishCommit(
+          timestamp,
+          () -> backend.endTransaction(open -> commits.commit(open, timestamp, decisions)));
+    }
+    // Without marks, the page cache would hold the next holder's reply until this commit has ended.
+    CompletableFuture<Void> marked =
+        decisions.isEmpty()
+            ? shard.writes().markPending(id, _ -> false)
+            : CompletableFuture.allOf();
+    return marked.thenCompose(
+        _ ->
+            backend.endTransaction(
+                open -> commits.commitAsynchronously(open, timestamp, decisions, writes)));
   }
 
   @Override
   protected CompletableFuture<ShardReply> sendPrepare(PreparedName name) {
     return backend
-        .commit(
-            PreparedFootprints.createCommand(writes.listFootprints()).stream().toList(),
-            CommitCounter.createMarkCommand(),
-            Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))
+        .endTransaction(open -> shard.commits().prepare(open, name, writes))
         .thenApply(this::translateErrors);
   }
 
   @Override
-  protected CompletableFuture<ShardReply> sendCommitPrepared(PreparedName name, boolean isAwaited) {
-    return runCommit(
-        () -> finisher.commitPart(name, isAwaited || isContended || needsVisibleCommit));
+  protected CompletableFuture<ShardReply> sendCommitPrepared(
+      PreparedName name, long timestamp, boolean isAwaited) {
+    boolean isUrgent = isAwaited || isContended || needsVisibleCommit;
+    return publishCommit(
+        timestamp, () -> shard.commits().commitPrepared(name, timestamp, isUrgent));
   }
 
   @Override
   protected CompletableFuture<ShardReply> sendRollbackPrepared(
       PreparedName name, boolean isWithdrawal) {
-    return isWithdrawal ? finisher.withdrawPart(name) : finisher.rollbackPart(name);
+    return isWithdrawal
+        ? shard.commits().withdrawPrepared(name)
+        : shard.commits().rollBackPrepared(name);
   }
 
   @Override
   protected CompletableFuture<Void> sendRollback() {
-    return sharedLocks.releaseLock(id).thenCompose(_ -> backend.rollback());
+    return sessionLock.releaseSharedLock().thenCompose(_ -> backend.rollback());
   }
 
   @Override
@@ -500,7 +439,7 @@ public final class Transaction extends TransactionPart {
   @Override
   protected void releaseResources(boolean isCommitted) {
     escrow.releaseReservations(isCommitted);
-    shard.restartOnFailure(sharedLocks.releaseLock(id));
+    shard.restartOnFailure(sessionLock.releaseSharedLock());
     tableDrains.endTransaction(this);
     shard.writes().endTransaction(id, isCommitted);
     if (ticket != null) {
@@ -512,9 +451,9 @@ public final class Transaction extends TransactionPart {
     RowQueues.Waiter waiter = findRowWaiter();
     TransactionId headId = waiter != null && waiter.sharesBlockers() ? waiter.findHeadId() : null;
     Set<TransactionId> blockerIds = escrow.findBlockers();
-    AdvisoryLockCalls.Lock sharedLock = sharedLocks.findLock(id);
+    String sharedKey = sessionLock.findSharedKey();
     if (backend.getPid() == 0
-        && sharedLock == null
+        && sharedKey == null
         && !backend.isWaitingForPool()
         && headId == null
         && !escrow.isUsed()
@@ -538,7 +477,7 @@ public final class Transaction extends TransactionPart {
             statementMillis,
             headId,
             blockerIds,
-            sharedLock == null ? null : sharedLock.key(),
+            sharedKey,
             lastStatement != null && lastStatement.isValidatedWrite()));
   }
 
@@ -635,7 +574,11 @@ public final class Transaction extends TransactionPart {
    */
   private void sendReply(PendingRequest request, ShardReply reply, boolean mayHaveSequenceValues) {
     if (mayHaveSequenceValues && reply instanceof Completed) {
-      asynchronousCommits.flushWal().thenRun(() -> request.completeWithReply(reply));
+      shard
+          .commits()
+          .getAsynchronousCommits()
+          .flushWal()
+          .thenRun(() -> request.completeWithReply(reply));
     } else {
       request.completeWithReply(reply);
     }
@@ -675,10 +618,14 @@ public final class Transaction extends TransactionPart {
                             () -> handler.accept(reply, shard.barrier().isStale(statement)))));
   }
 
-  private CompletableFuture<ShardReply> runCommit(Supplier<CompletableFuture<ShardReply>> commit) {
-    return changesCatalog
-        ? shard.barrier().commitCatalogChange(changesSchema, commit)
-        : commit.get();
+  /** No read below the timestamp of a catalog change can be served after it. */
+  private CompletableFuture<ShardReply> publishCommit(
+      long timestamp, Supplier<CompletableFuture<ShardReply>> commit) {
+    if (!changesCatalog) {
+      return commit.get();
+    }
+    shard.isolation().getClock().raiseHorizon(timestamp);
+    return shard.barrier().commitCatalogChange(changesSchema, commit);
   }
 
   private ShardReply translateErrors(ShardReply reply) {

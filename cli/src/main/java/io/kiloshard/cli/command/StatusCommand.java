@@ -197,6 +197,7 @@ final class StatusCommand implements Callable<Integer> {
             "LOAD",
             "DATA MB",
             "FREE MB",
+            "XID AGE",
             "LAST MOVE ERROR"),
         status.shards(),
         shard ->
@@ -212,6 +213,7 @@ final class StatusCommand implements Callable<Integer> {
                 "%.2f".formatted(shard.load().relativeLoad()),
                 shard.load().dataBytes() >> 20,
                 shard.load().freeBytes() == null ? "-" : shard.load().freeBytes() >> 20,
+                shard.load().xidAge(),
                 Objects.toString(shard.lastMoveError(), "-")));
     TextTable.printTable(
         output,
