@@ -10,8 +10,8 @@ import io.kiloshard.proxy.engine.unique.ClaimRepair;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
 import io.kiloshard.proxy.engine.unique.ConcurrentClaimFill;
 import io.kiloshard.proxy.engine.unique.Revocations;
-import io.kiloshard.proxy.routing.DeadlockRetry;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.routing.StatementExecutor;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
@@ -127,7 +127,7 @@ record ClaimTables(CatalogAccess access) {
         .thenCompose(_ -> fill.catchUp())
         .thenCompose(
             _ ->
-                DeadlockRetry.runAttempts(
+                StatementExecutor.runLockStep(
                     gateway,
                     () ->
                         drainTables(List.of(table.name()))

@@ -23,8 +23,8 @@ import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.routing.CheckSuspension;
-import io.kiloshard.proxy.routing.DeadlockRetry;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.routing.StatementExecutor;
 import io.kiloshard.sql.ddl.DdlParser;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.syntax.Lexer;
@@ -175,7 +175,7 @@ public final class DdlEngine {
       return CompletableFuture.completedFuture(result);
     }
     // The new catalog version ends the bucket moves that have copied the old claims.
-    return DeadlockRetry.runAttempts(
+    return StatementExecutor.runLockStep(
         context.getGateway(),
         () ->
             changeCatalog(
@@ -218,7 +218,7 @@ public final class DdlEngine {
   CompletableFuture<Result> changeSchema(
       QueryContext context, DdlStatement.SchemaChange change, List<String> replayStatements) {
     SessionSettings settings = context.getSettings();
-    return DeadlockRetry.runAttempts(
+    return StatementExecutor.runLockStep(
         context.getGateway(),
         () ->
             changeCatalog(
@@ -293,7 +293,7 @@ public final class DdlEngine {
                     : effects);
     // Statements that lock the same table queue on the home shard, while they hold it on no other.
     ShardGateway gateway = context.getGateway();
-    return DeadlockRetry.runAttempts(
+    return StatementExecutor.runLockStep(
         gateway,
         () ->
             gateway.runAtomically(
@@ -325,7 +325,7 @@ public final class DdlEngine {
             || Lexer.tokenize(maintenance.sql()).stream()
                 .anyMatch(token -> token.is("concurrently"))
         ? attempt.get()
-        : DeadlockRetry.runAttempts(gateway, attempt);
+        : StatementExecutor.runLockStep(gateway, attempt);
   }
 
   private static CompletableFuture<Void> refusePartitionedIndex(

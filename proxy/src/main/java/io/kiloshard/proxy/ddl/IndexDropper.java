@@ -10,8 +10,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.QueryContext;
-import io.kiloshard.proxy.routing.DeadlockRetry;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.routing.StatementExecutor;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
@@ -63,7 +63,7 @@ final class IndexDropper {
     return awaitLongTransactions()
         .thenCompose(
             _ ->
-                DeadlockRetry.runAttempts(
+                StatementExecutor.runLockStep(
                     gateway,
                     () -> engine.changeCatalog(gateway, context.getSettings(), this::removeIndex)))
         .thenCompose(

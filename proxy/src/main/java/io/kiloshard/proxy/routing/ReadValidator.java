@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadValidator {
   private static final int MIN_HOLD_MILLIS = 100;
   private static final int MAX_HOLD_MILLIS = 5000;
-  private static final int NO_SAVEPOINT = -1;
   private static final int MAX_REQUESTED_REPETITION_COUNT = 2;
 
   /** The key of the rounds that are no part of the statement's result. */
@@ -113,6 +112,7 @@ final class ReadValidator {
 
   private final SessionGateway session;
   private final ShardClient client;
+  private final StatementSavepoint savepoint;
   private long startNanos = Environment.getNanos();
   private final List<CompletableFuture<Void>> runningRounds = new ArrayList<>(1);
 
@@ -163,9 +163,8 @@ final class ReadValidator {
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
   private boolean writesAfterWrite;
-  private int savepointIndex = NO_SAVEPOINT;
 
-  /** Null unless a {@link StatementRetry} runs the attempt. */
+  /** Null unless a {@link StatementExecutor} runs the attempt. */
   private SessionGateway.@Nullable EffectMark startMark;
 
   /** Null before the first validated call or page. */
@@ -197,8 +196,9 @@ final class ReadValidator {
   /** Whether a reply may have shown commits out of order. */
   boolean hasOrderConflict;
 
-  ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
+  ReadValidator(SessionGateway session, @Nullable ReadPlan plan, StatementSavepoint savepoint) {
     this.session = session;
+    this.savepoint = savepoint;
     this.plan = plan;
     client = session.getClient();
   }
@@ -464,9 +464,9 @@ final class ReadValidator {
   boolean canRepeatAttempt() {
     SessionGateway.EffectMark mark = session.markEffects();
     return startMark != null
-        && (savepointIndex == NO_SAVEPOINT
-            ? mark.equals(startMark)
-            : mark.irreversibleCount() == startMark.irreversibleCount());
+        && (savepoint.exists()
+            ? mark.irreversibleCount() == startMark.irreversibleCount()
+            : mark.equals(startMark));
   }
 
   private CommitOrderCheck getOrderCheck() {
@@ -531,16 +531,10 @@ final class ReadValidator {
     }
   }
 
-  boolean hasSavepoint() {
-    return savepointIndex != NO_SAVEPOINT;
-  }
-
-  /** An implicit transaction needs none, since a failure rolls it back. */
+  /** Does nothing unless {@code transaction} is the session's. */
   void createSavepoint(@Nullable Transaction transaction) {
-    if (savepointIndex == NO_SAVEPOINT
-        && transaction != null
-        && transaction.equals(session.getTransaction())) {
-      savepointIndex = transaction.createSavepoint();
+    if (transaction != null && transaction.equals(session.getTransaction())) {
+      savepoint.create(transaction);
     }
   }
 
@@ -613,22 +607,6 @@ final class ReadValidator {
     }
   }
 
-  /** Ends an attempt that succeeded. Its portals keep their snapshots. */
-  CompletableFuture<Void> finishAttempt() {
-    releaseCut();
-    return savepointIndex == NO_SAVEPOINT
-        ? CompletableFuture.allOf()
-        : session.releaseSavepoint(savepointIndex);
-  }
-
-  /** Undoes the writes of a rejected attempt. An implicit transaction has done so by itself. */
-  CompletableFuture<Void> undoAttempt() {
-    releaseCut();
-    return savepointIndex == NO_SAVEPOINT
-        ? CompletableFuture.allOf()
-        : session.rollbackToSavepoint(savepointIndex).thenCompose(_ -> finishAttempt());
-  }
-
   void releaseCut() {
     releaseHold();
     if (exportedCut != null) {
@@ -670,7 +648,8 @@ final class ReadValidator {
                     false,
                     0,
                     plan.holdMillis(),
-                    0));
+                    0),
+            savepoint);
     round.ownValidator = validator;
     round.end.thenRun(validator::releaseCut);
     return validator.startRound(round, shardId, statement, writes);

@@ -88,7 +88,7 @@ public final class SessionGateway extends RoutingGateway {
     this.sessionId = sessionId;
     this.settings = settings;
     this.noticeConsumer = noticeConsumer;
-    statement = new StatementState(this, null);
+    statement = new StatementState(this, null, new StatementSavepoint());
   }
 
   /**
@@ -145,25 +145,16 @@ public final class SessionGateway extends RoutingGateway {
    * attempt to plan or run a statement.
    */
   public void startStatement() {
-    statement = new StatementState(this, null);
+    statement = new StatementState(this, null, new StatementSavepoint());
   }
 
   /**
-   * Starts a statement and runs {@code attempt}, again while its reads conflict with commits. Once
-   * an attempt has had an effect that cannot be undone, including one of a nested statement, it
-   * fails with no error that lets a caller repeat it.
+   * Starts a statement and runs {@code attempt}, again after a stale catalog, a read conflict or a
+   * deadlock of its own making. Once an attempt has had an effect that cannot be undone, including
+   * one of a nested statement, it fails with no error that lets a caller repeat it.
    */
   public <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
-    return StatementRetry.runAttempts(this, attempt);
-  }
-
-  /**
-   * Lets the current attempt outlast unrelated schema changes, which would starve a statement that
-   * is slow to plan. Only for a catalog that was the newest at some time after the client sent the
-   * statement.
-   */
-  public void allowNewerCatalogs() {
-    statement.allowsNewerCatalogs = true;
+    return StatementExecutor.runStatement(this, attempt);
   }
 
   /** Prevents any repetition of the running statement, and of those that enclose it. */
@@ -197,8 +188,8 @@ public final class SessionGateway extends RoutingGateway {
     return transaction == null ? CompletableFuture.allOf() : transaction.takeSnapshot(settings);
   }
 
-  StatementState startAttempt(@Nullable ReadPlan readPlan) {
-    statement = new StatementState(this, readPlan);
+  StatementState startAttempt(@Nullable ReadPlan readPlan, StatementSavepoint savepoint) {
+    statement = new StatementState(this, readPlan, savepoint);
     return statement;
   }
 

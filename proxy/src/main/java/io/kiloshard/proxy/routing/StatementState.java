@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementState {
   final long queryId;
   final ReadValidator reads;
+  private final StatementSavepoint savepoint;
   private final SessionGateway.EffectMark startMark;
 
   /** The committed catalog at the start, whose version every request carries. */
@@ -35,7 +36,11 @@ final class StatementState {
   /** Set by the first result, or earlier by {@link ShardGateway#expectMoreRounds}. */
   boolean isMultiRound;
 
-  /** See {@link SessionGateway#allowNewerCatalogs}. */
+  /**
+   * Lets the attempt outlast unrelated schema changes, which would starve a statement that is slow
+   * to plan. Its catalog must have been the newest at some time after the client sent the
+   * statement.
+   */
   boolean allowsNewerCatalogs;
 
   /** See {@link ShardGateway#getDeadlockCount}. */
@@ -58,11 +63,12 @@ final class StatementState {
 
   private List<SqlException> previousNotices = List.of();
 
-  StatementState(SessionGateway session, @Nullable ReadPlan readPlan) {
-
+  StatementState(
+      SessionGateway session, @Nullable ReadPlan readPlan, StatementSavepoint savepoint) {
+    this.savepoint = savepoint;
     queryId = session.allocateQueryId();
     startMark = session.markEffects();
-    reads = new ReadValidator(session, readPlan);
+    reads = new ReadValidator(session, readPlan, savepoint);
     catalogs = session.getClient().getView().getCatalogs();
   }
 
@@ -75,11 +81,11 @@ final class StatementState {
   void recordWriteCall(ShardStatement statement, boolean isInTransactionBlock) {
     ShardStatement.Access access = statement.access();
     writeCallCount++;
-    // A DeadlockRetry repeats the statements that lock tables.
+    // A LockStepScope repeats the steps that lock tables.
     canUndoLocks &=
         (access == ShardStatement.Access.WRITE || access == ShardStatement.Access.BATCHED_WRITE)
             && !statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES)
-            && (!isInTransactionBlock || reads.hasSavepoint());
+            && (!isInTransactionBlock || savepoint.exists());
   }
 
   /**

@@ -1,12 +1,9 @@
 package io.kiloshard.proxy.session;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReplicaIdentityErrors;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
@@ -26,15 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL-level state of one client connection. It is confined to the connection's event loop. */
 public final class Session implements QueryContext {
-
-  private static final int MAX_STALE_CATALOG_RETRIES = 20;
-
   /** Exceeds the 10 s by which one ID server's IDs can be ahead of another's. */
   private static final long ID_ORDER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -85,25 +78,22 @@ public final class Session implements QueryContext {
         new SessionGateway(
             services.shardClient(), new SessionSettings(user, Map.of()), client::sendNotice);
     SettingResolver resolver = services.settingResolver();
-    return retryOnStaleCatalog(
-        _ -> {
-          gateway.startStatement();
-          return resolver
-              .loadDefaults(gateway, user)
-              .thenCompose(
-                  defaults -> {
-                    var settings = new TransactionalSettings(resolver, gateway, defaults);
-                    return Futures.runSequentially(
-                            resolver.addConfiguredDefaults(parameters).entrySet(),
-                            entry -> settings.setValue(entry.getKey(), entry.getValue(), false))
-                        .thenApply(
-                            _ -> {
-                              settings.finishLogin();
-                              return new Session(services, client, gateway, settings);
-                            });
-                  });
-        },
-        0);
+    return gateway.runStatement(
+        () ->
+            resolver
+                .loadDefaults(gateway, user)
+                .thenCompose(
+                    defaults -> {
+                      var settings = new TransactionalSettings(resolver, gateway, defaults);
+                      return Futures.runSequentially(
+                              resolver.addConfiguredDefaults(parameters).entrySet(),
+                              entry -> settings.setValue(entry.getKey(), entry.getValue(), false))
+                          .thenApply(
+                              _ -> {
+                                settings.finishLogin();
+                                return new Session(services, client, gateway, settings);
+                              });
+                    }));
   }
 
   /** Plans one statement. A zero in {@code declaredTypes} leaves that type to be inferred. */
@@ -348,11 +338,12 @@ public final class Session implements QueryContext {
     client.startCopyOut(isBinary, columnCount);
   }
 
-  /** Runs {@code attempt} with the current settings and catalog, again if the catalog was stale. */
+  /**
+   * Runs {@code attempt} with the current settings and catalog. See {@link
+   * SessionGateway#runStatement}.
+   */
   <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
-
-    return advisoryLocks.runIfLocksHeld(
-        () -> retryOnStaleCatalog(retryIndex -> startAttempt(attempt, retryIndex), 0));
+    return advisoryLocks.runIfLocksHeld(() -> gateway.runStatement(() -> startAttempt(attempt)));
   }
 
   private CompletableFuture<?> prepareCommit() {
@@ -380,22 +371,13 @@ public final class Session implements QueryContext {
     }
   }
 
-  private <T> CompletableFuture<T> startAttempt(
-      Supplier<CompletableFuture<T>> attempt, int retryIndex) {
+  private <T> CompletableFuture<T> startAttempt(Supplier<CompletableFuture<T>> attempt) {
     checkNotCancelled();
-
     gateway.setSettings(getSettings());
     portals.recordSettings(getSettingValues());
     portals.recordChanges(gateway.takeChangedTables());
-    // The first retry may follow a change that preceded the statement.
-    return gateway.runStatement(
-        () -> {
-          if (retryIndex >= 2) {
-            gateway.allowNewerCatalogs();
-          }
-          knownOids.selectShard();
-          return attempt.get();
-        });
+    knownOids.selectShard();
+    return attempt.get();
   }
 
   SessionServices getServices() {
@@ -428,21 +410,5 @@ public final class Session implements QueryContext {
 
   AdvisoryLocks getAdvisoryLocks() {
     return advisoryLocks;
-  }
-
-  private static <T> CompletableFuture<T> retryOnStaleCatalog(
-      IntFunction<CompletableFuture<T>> attempt, int retryIndex) {
-    return Futures.callSafely(() -> attempt.apply(retryIndex))
-        .exceptionallyCompose(
-            failure -> {
-              SqlException error = SqlException.from(failure);
-              if (!(error instanceof StaleCatalogException)) {
-                throw error;
-              }
-              // A plain copy keeps an enclosing statement from repeating all the retries.
-              return retryIndex == MAX_STALE_CATALOG_RETRIES
-                  ? failedFuture(new SqlException(error.getFields()))
-                  : retryOnStaleCatalog(attempt, retryIndex + 1);
-            });
   }
 }

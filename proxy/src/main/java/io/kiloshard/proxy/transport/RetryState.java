@@ -6,7 +6,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The elapsed time and the backoff of one request that shards have not executed yet. */
+/**
+ * The deadline and the backoff of one call that shards have not executed yet, as after a redirect.
+ */
 public final class RetryState {
   /** Longer than a failover, so that clients do not notice one. */
   public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -1,0 +1,13 @@
+package io.kiloshard.proxy.routing;
+
+/** Why the {@link StatementExecutor} repeats an attempt. */
+enum RetryReason {
+  /** A shard has a newer catalog than the one for which the attempt was planned. */
+  STALE_CATALOG,
+  /** The replies may not show one state of all shards. */
+  READ_CONFLICT,
+  /** The attempt has reached a table that its cut lacks. */
+  TABLE_OUTSIDE_CUT,
+  /** The order in which the attempt locked on several shards may have caused a deadlock. */
+  DEADLOCK
+}
