@@ -12,6 +12,8 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.Drain;
+import io.kiloshard.core.clock.ClockSampler;
+import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -37,6 +39,7 @@ public final class AgentServer implements AutoCloseable {
   private final EventLoopGroup group;
   private final AssignedShards shards;
   private final MetricsServer metrics;
+  private final ClockSampler clockSampler;
   private final AgentContext context;
   private final Map<EventLoop, AgentLoop> loops = new HashMap<>();
   private final List<Runnable> closeActions = new ArrayList<>();
@@ -45,11 +48,13 @@ public final class AgentServer implements AutoCloseable {
   private AgentServer(ClusterConfig config, String nodeName) {
     metrics = MetricsServer.start(config, nodeName);
     group = Transport.createEventLoopGroup("agent", config.getInt(Setting.AGENT_EVENT_LOOPS));
+    clockSampler = ClockSampler.start(config, nodeName, metrics.getRegistry());
     context =
         new AgentContext(
             config,
             nodeName,
             Transport.listEventLoops(group),
+            clockSampler.getClock(),
             new ControlClient(RpcSecurity.from(config)),
             MetadataStore.connect(config),
             metrics.getRegistry());
@@ -91,6 +96,7 @@ public final class AgentServer implements AutoCloseable {
     closeActions.reversed().forEach(Runnable::run);
     context.getMetadataStore().close();
     context.getControlClient().close();
+    clockSampler.close();
     metrics.close();
     Transport.stopEventLoopGroup(group);
   }
@@ -98,7 +104,11 @@ public final class AgentServer implements AutoCloseable {
   private void installComponents() {
     context
         .getControlMethods()
-        .registerMethod(LoadReport.METHOD, Empty.class, _ -> AgentLoad.reportLoad(context));
+        .registerMethod(LoadReport.METHOD, Empty.class, _ -> AgentLoad.reportLoad(context))
+        .registerMethod(
+            ClockStatus.METHOD,
+            Empty.class,
+            _ -> ClockStatus.of(context.getName(), clockSampler.getClock()));
     shards.registerControlMethods();
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);
