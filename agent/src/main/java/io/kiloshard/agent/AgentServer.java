@@ -1,6 +1,5 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.index.IndexFeed;
 import io.kiloshard.agent.move.IndexBuildSweeper;
@@ -12,6 +11,7 @@ import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.AgentLoop;
+import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;

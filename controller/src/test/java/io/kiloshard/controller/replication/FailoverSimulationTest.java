@@ -17,11 +17,16 @@ class FailoverSimulationTest {
 
   @Test
   void losesNoWriteServesNoStaleReadAndRecovers() {
-    long termCount = IntStream.range(0, RARE_DEFECT_SEED_COUNT).parallel().mapToLong(seed -> {
-      var simulation = new FailoverSimulation(seed, Defect.NONE);
-      assertThat(simulation.findViolations()).as("seed %d", seed).isEmpty();
-      return simulation.stored.value().term();
-    }).sum();
+    long termCount =
+        IntStream.range(0, RARE_DEFECT_SEED_COUNT)
+            .parallel()
+            .mapToLong(
+                seed -> {
+                  var simulation = new FailoverSimulation(seed, Defect.NONE);
+                  assertThat(simulation.findViolations()).as("seed %d", seed).isEmpty();
+                  return simulation.stored.value().term();
+                })
+            .sum();
     assertThat(termCount).isGreaterThan(5L * RARE_DEFECT_SEED_COUNT);
   }
 

@@ -66,8 +66,20 @@ class ClockTest {
 
   private static void setCounters(ClusterConfig config) {
     Map.of(
-            "proxy-0", 400, "proxy-1", -400, "agent-0", 500, "agent-1", -500,
-            "id-server-0", 300, "id-server-1", -300, "id-server-2", 0)
+            "proxy-0",
+            400,
+            "proxy-1",
+            -400,
+            "agent-0",
+            500,
+            "agent-1",
+            -500,
+            "id-server-0",
+            300,
+            "id-server-1",
+            -300,
+            "id-server-2",
+            0)
         .forEach((node, drift) -> ClockFaults.open(config, node).setDriftPpm(drift));
     ClockFaults.open(config, "agent-0").setSampleDelay(LEAD);
   }
@@ -94,7 +106,8 @@ class ClockTest {
 
   @Test
   void aCommitAfterOneThatAPageHasShownHasAHigherTimestamp() throws Exception {
-    checkOrder(writeAfterReads("SELECT version FROM counters WHERE writer = ? ORDER BY id LIMIT 5"));
+    checkOrder(
+        writeAfterReads("SELECT version FROM counters WHERE writer = ? ORDER BY id LIMIT 5"));
   }
 
   @Test
@@ -127,10 +140,11 @@ class ClockTest {
 
     checkOrder(writeAlternately());
     for (int id : ids) {
-      assertThat(readTimestamps(id).entrySet().stream()
-              .filter(entry -> entry.getKey() >= firstVersion)
-              .sorted(Map.Entry.comparingByKey())
-              .map(Map.Entry::getValue))
+      assertThat(
+              readTimestamps(id).entrySet().stream()
+                  .filter(entry -> entry.getKey() >= firstVersion)
+                  .sorted(Map.Entry.comparingByKey())
+                  .map(Map.Entry::getValue))
           .isSorted()
           .hasSize(3 * ROUND_COUNT);
     }
