@@ -20,8 +20,9 @@ shard's own sequence, so lookups by a routing ID missed them and `serial` values
 the values of each new routing ID. That costs two reads of the schema for each replayed ADD, and a scan of each renamed table that has a routing ID.
 
 **Foreign rows.** The same tester showed that the check was skipped once a bucket had left the shard (`accept_data_loss_skips_placement_check`); the cleaner deletes only the buckets that were present.
-It is now skipped only for a table that may merely be renamed, or whose shard key may be, since its foreign rows would fail it. A table that also changed its placement, and looks like such a rename, is still missed.
-The test also showed that the cleaner took a table for dropped once the repair had replayed its rename, and so left its foreign rows. It now waits for the repaired catalog in that case.
+The first repair skipped it only for a table that may merely be renamed, or whose shard key may be, since its foreign rows would fail it. That still missed a table that had also changed its placement.
+The check now always runs, and accepts the rows of every bucket that the shard's ownership record lists as present, so it need not recognize renames.
+The cleaner waits for the repaired catalog, and then deletes those rows by the new placement. Before, it took a table for dropped once the repair had replayed its rename.
 Test: `OldDiskAfterMoveTest.repairChecksThePlacementWhileTheShardHasForeignRows`.
 
 **A key of the same name.** A model tester showed that the check was skipped when the shard key had kept its name but changed from an integer to text (`accept_data_loss_keeps_rows_of_old_key_type`).

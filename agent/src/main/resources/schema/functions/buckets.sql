@@ -5,6 +5,11 @@ LANGUAGE sql STABLE SECURITY DEFINER
 RETURN (SELECT json_build_object('has_foreign_rows', has_foreign_rows, 'revision', revision)
           FROM kiloshard.ownership);
 
+-- The buckets that the shard may have rows of, as a JSON array.
+CREATE OR REPLACE FUNCTION kiloshard.read_present_buckets() RETURNS json
+LANGUAGE sql STABLE SECURITY DEFINER
+RETURN (SELECT document::json -> 'present' FROM kiloshard.ownership);
+
 -- See SchemaHistory. The first comparison avoids parsing the document.
 CREATE OR REPLACE FUNCTION kiloshard.has_layout_version(layout_version bigint) RETURNS boolean
 LANGUAGE sql STABLE

@@ -66,7 +66,11 @@ final class RowCleaner {
     try (Connection connection = runtime.openMoverConnection()) {
       // An import can have written a table that the runtime has not loaded yet.
       Catalog catalog = ShardSchema.readCatalog(connection);
-
+      // The repair can rename tables or change their placement before it replaces the catalog.
+      if (catalog.needsRepair()) {
+        deferDeletion();
+        return;
+      }
       TransferSettings.applyMoverSettings(connection);
       // The commit of the ownership record makes all of these durable.
       Queries.execute(
@@ -84,11 +88,6 @@ final class RowCleaner {
               });
         } catch (SQLException e) {
           BucketRows.ignoreDroppedTable(e);
-          // The repair replays a rename before it replaces the catalog, so the table may exist.
-          if (catalog.needsRepair()) {
-            deferDeletion();
-            return;
-          }
         }
       }
       deleteRowsThatChangedPartition(connection, catalog, buckets);

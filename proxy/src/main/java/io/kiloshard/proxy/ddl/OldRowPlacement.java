@@ -5,19 +5,19 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.routing.OwnershipState;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ReplayFallback;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Some schema changes need an empty table or valid IDs, but an old disk can have earlier rows. */
 final class OldRowPlacement {
@@ -26,29 +26,25 @@ final class OldRowPlacement {
   private OldRowPlacement() {}
 
   /**
-   * Fails if a table that {@code current} places differently has rows outside {@code buckets}, or
-   * rows whose routing ID does not carry their bucket.
+   * Fails if a table that {@code current} places differently has rows of other buckets than the
+   * shard's, or rows whose routing ID does not carry their bucket.
    */
   static CompletableFuture<Void> checkRows(
       CatalogAccess access, Catalog old, Catalog current, ShardInfo shard, BucketSet buckets) {
     return access
-        .executeBookkeeping(shard.id(), OwnershipState.QUERY)
+        .queryValue(shard.id(), "SELECT kiloshard.read_present_buckets()")
+        .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), BucketSet.class))
         .thenCompose(
-            state ->
+            present ->
                 Futures.runSequentially(
-                    listChecks(
-                        old,
-                        current,
-                        shard,
-                        buckets,
-                        OwnershipState.decodeState(state).hasForeignRows()),
+                    listChecks(old, current, shard, buckets, buckets.union(present)),
                     (RowCheck check) ->
                         check.verifyRows(
                             access, List.of(shard.id()), new ForeignRows(access, current))));
   }
 
   private static List<RowCheck> listChecks(
-      Catalog old, Catalog current, ShardInfo shard, BucketSet buckets, boolean hasForeignRows) {
+      Catalog old, Catalog current, ShardInfo shard, BucketSet buckets, BucketSet presentBuckets) {
     var checks = new ArrayList<RowCheck>();
     for (Table table : current.tables()) {
       if (table.kind() == Table.Kind.REFERENCE) {
@@ -58,12 +54,12 @@ final class OldRowPlacement {
           old.findTable(table.name())
               .filter(found -> hasSamePlacement(found, table) && hasSameKeyPosition(found, table))
               .orElse(null);
-      // The foreign rows of a renamed table would fail the check, although their deletion follows.
-      if (previous == null && !(hasForeignRows && mayBeRenamed(old, current, table))) {
+      // The rows of buckets that have left the shard are deleted after the repair.
+      if (previous == null) {
         checks.add(
             RowCheck.requireNoRow(
                 table,
-                "(" + table.formatBucketCondition("t", buckets) + ") IS NOT TRUE",
+                "(" + table.formatBucketCondition("t", presentBuckets) + ") IS NOT TRUE",
                 createError(shard, table.name(), "a change of its placement")));
       }
       if (table.routingId() != null
@@ -137,22 +133,6 @@ final class OldRowPlacement {
                 throw createError(shard, name, "it got a column with an identity or a sequence");
               }
             });
-  }
-
-  /**
-   * Tests whether {@code table} can differ from one of {@code old} only by its or its key's name.
-   */
-  private static boolean mayBeRenamed(Catalog old, Catalog current, Table table) {
-    return old.findTable(table.name())
-        .map(Stream::of)
-        .orElseGet(
-            () -> old.tables().stream().filter(other -> current.findTable(other.name()).isEmpty()))
-        .anyMatch(
-            other ->
-                hasSamePlacement(other, table)
-                    || (other.kind() == table.kind()
-                        && other.shardKey() != null
-                        && table.findColumn(other.shardKey()).isEmpty()));
   }
 
   private static boolean hasSamePlacement(Table first, Table second) {

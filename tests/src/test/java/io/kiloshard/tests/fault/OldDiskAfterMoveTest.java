@@ -127,7 +127,9 @@ class OldDiskAfterMoveTest {
           connection,
           "CREATE TABLE accounts (id int); CREATE TABLE items (id int) WITH (shard_key = 'id')",
           "CREATE TABLE blockers (id int) WITH (shard_key = 'id')",
+          "CREATE TABLE visits (id int, owner int) WITH (shard_key = 'id')",
           "INSERT INTO accounts SELECT generate_series(1, 100)",
+          "INSERT INTO visits SELECT n, -n FROM generate_series(1, 100) n",
           "INSERT INTO items SELECT generate_series(1, 10000)");
       OldDisks.restoreDiskAfter(
           cluster,
@@ -136,6 +138,8 @@ class OldDiskAfterMoveTest {
             Sql.executeSql(
                 connection,
                 "TRUNCATE accounts; ALTER TABLE accounts SET (shard_key = 'id')",
+                "TRUNCATE visits; ALTER TABLE visits SET (shard_key = 'owner')",
+                "ALTER TABLE visits RENAME id TO number",
                 "ALTER TABLE items RENAME id TO item; ALTER TABLE items RENAME TO products");
             cluster.runCommand("bucket", "move", "2", "--to", "shard-1");
           });
@@ -145,7 +149,14 @@ class OldDiskAfterMoveTest {
         assertThat(cluster.tryCommand("node", "accept-data-loss", "shard-0").errorOutput())
             .contains("rows of public.accounts from before a change of its placement");
 
-        Sql.executeSql(shard, "COMMIT", "DELETE FROM accounts");
+        try (Connection other = cluster.openShardConnection("shard-0")) {
+          Sql.executeSql(other, "DELETE FROM accounts");
+        }
+        // Its lost change looks like a rename of the shard key.
+        assertThat(cluster.tryCommand("node", "accept-data-loss", "shard-0").errorOutput())
+            .contains("rows of public.visits from before a change of its placement");
+
+        Sql.executeSql(shard, "COMMIT", "DELETE FROM visits");
       }
       cluster.runCommand("node", "accept-data-loss", "shard-0");
       assertThat(Sql.queryLong(connection, "SELECT count(*) FROM products")).isEqualTo(10_000);
