@@ -12,7 +12,10 @@
 **Rejected.** Resetting every parameter would undo the server's tuning. Adding them to the uniform defaults would make `restart` refuse existing clusters, whose shards have no stored value.
 
 **Costs and limits.** A configured value of these parameters now takes effect when the agent restarts, and ALTER SYSTEM no longer changes them.
-An extension's parameter that only the attached server sets still applies there, since its default is unknown until its library is loaded. Section `postgresql` overrides it.
+
+**Parameters of extensions.** With `pg_trgm.similarity_threshold = 0.9` on the attached server, a query counted 603 of 900 rows again. Such a default is unknown until its library is loaded.
+The agent now loads the trusted extensions whose parameters the server sets, and stores their built-in values. Loading any library was rejected, because some end the session unless they are preloaded.
+`shard add --attach` refuses the remaining names, such as an application's, since no value can make a parameter undefined again. One that is set after the attachment still applies on that shard alone.
 
 **Tests.** `LifecycleTest.attachesOperatorsServerOnlyIfSuitable` and `ServerDefaultsTest.serverCannotChangeADefaultThatAffectsResults`.
 

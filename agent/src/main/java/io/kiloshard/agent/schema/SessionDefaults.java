@@ -43,6 +43,20 @@ public final class SessionDefaults {
        WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())
       """;
 
+  /** The parameters of extensions and applications that the whole server sets. */
+  private static final String SERVER_NAMES_SQL =
+      """
+      SELECT DISTINCT lower(name)
+        FROM (SELECT name FROM pg_file_settings WHERE applied
+               UNION ALL
+              SELECT split_part(entry, '=', 1) FROM pg_db_role_setting, unnest(setconfig) entry
+               WHERE setrole = 0 AND setdatabase = 0) server_settings
+       WHERE name LIKE '%.%' ORDER BY 1
+      """;
+
+  /** SQLSTATE of LOAD for an extension without a library of its name. */
+  private static final String UNDEFINED_FILE = "58P01";
+
   private SessionDefaults() {}
 
   public static void storeDefaults(Connection connection, ClusterConfig config)
@@ -64,6 +78,14 @@ public final class SessionDefaults {
   private static void storeCustomDefaults(Connection connection, ClusterConfig config)
       throws SQLException {
     var defaults = new TreeMap<>(SessionParameters.selectCustomDefaults(config));
+    for (String name : loadUnconfiguredParameters(connection, config)) {
+      Queries.queryColumn(
+              connection,
+              String.class,
+              "SELECT coalesce(boot_val, '') FROM pg_settings WHERE lower(name) = ?",
+              name)
+          .forEach(value -> defaults.put(name, value));
+    }
     // The others apply to a whole server, or only to its logs and plans.
     Queries.queryColumn(
             connection, String.class, "SELECT lower(name) FROM pg_settings WHERE context <> 'user'")
@@ -90,6 +112,48 @@ public final class SessionDefaults {
         defaults.entrySet().stream()
             .map(entry -> entry.getKey() + "=" + entry.getValue())
             .toArray(String[]::new));
+  }
+
+  /**
+   * Returns the parameters that the server sets, that {@code config} lacks, and whose built-in
+   * default is unknown. They would apply on this shard alone.
+   */
+  public static List<String> listUnknownParameters(Connection connection, ClusterConfig config)
+      throws SQLException {
+    List<String> names = loadUnconfiguredParameters(connection, config);
+    names.removeAll(
+        Queries.queryColumn(connection, String.class, "SELECT lower(name) FROM pg_settings"));
+    return names;
+  }
+
+  /**
+   * Returns the custom parameters that the server sets and {@code config} lacks, after loading the
+   * libraries that define them. It loads only trusted extensions, since others can end the session.
+   */
+  private static List<String> loadUnconfiguredParameters(
+      Connection connection, ClusterConfig config) throws SQLException {
+    var names = new ArrayList<>(Queries.queryColumn(connection, String.class, SERVER_NAMES_SQL));
+    names.removeAll(SessionParameters.selectCustomDefaults(config).keySet());
+    names.remove(SessionParameters.VARIABLE_CONFLICT);
+    if (names.isEmpty()) {
+      return names;
+    }
+    for (String extension :
+        Queries.queryColumn(
+            connection,
+            String.class,
+            "SELECT DISTINCT name::text FROM pg_available_extension_versions WHERE trusted")) {
+      if (names.stream().anyMatch(name -> name.startsWith(extension + '.'))) {
+        try {
+          Queries.execute(connection, "LOAD " + SqlText.quoteLiteral("$libdir/" + extension));
+        } catch (SQLException error) {
+          if (!UNDEFINED_FILE.equals(error.getSQLState())) {
+            throw error;
+          }
+        }
+      }
+    }
+    return names;
   }
 
   /** Returns the parameters whose default on this shard is not that of {@code config}. */

@@ -74,6 +74,9 @@ public final class ExternalShard {
     try (Connection connection = DriverManager.getConnection(url, properties);
         Statement statement = connection.createStatement()) {
       List<String> violations = findViolations(connection, config);
+      for (String name : SessionDefaults.listUnknownParameters(connection, config)) {
+        violations.add(name + " is set, but must be unset or be in section postgresql too");
+      }
       DatabaseLocale locale = DatabaseLocale.readLocale(connection);
       ShardLocales.findClusterLocale(config, List.of())
           .filter(required -> !required.equals(locale))

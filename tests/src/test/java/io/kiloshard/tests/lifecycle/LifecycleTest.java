@@ -166,18 +166,29 @@ class LifecycleTest {
         TestPostgres.start(
             "max_prepared_transactions = 0",
             "intervalstyle = iso_8601",
-            "gin_fuzzy_search_limit = 1")) {
+            "gin_fuzzy_search_limit = 1",
+            "pg_trgm.similarity_threshold = 0.9",
+            "shared_preload_libraries = pg_stat_statements",
+            "pg_stat_statements.track = all")) {
+      try (Connection connection = postgres.openConnection()) {
+        executeSql(connection, "ALTER ROLE ALL SET shop.region = north");
+      }
       String[] command = {
         "shard", "add", "--attach", postgres.getUrl(), "--name=shard-2", "--agent=agent-0"
       };
       assertThat(cluster.tryCommand(command).errorOutput())
-          .contains("fsync is off, but must be on", "max_prepared_transactions is 0");
+          .contains(
+              "fsync is off, but must be on",
+              "max_prepared_transactions is 0",
+              "shop.region is set")
+          .doesNotContain("pg_trgm", "pg_stat_statements");
       String[] tlsCommand = command.clone();
       tlsCommand[3] += "?sslmode=require";
       assertThat(cluster.tryCommand(tlsCommand).errorOutput()).contains("needs tls.internal");
       try (Connection connection = postgres.openConnection()) {
         executeSql(
             connection,
+            "ALTER ROLE ALL RESET shop.region",
             "ALTER SYSTEM SET fsync = on",
             "ALTER SYSTEM SET max_prepared_transactions = 500",
             "ALTER SYSTEM SET max_connections = 500");
@@ -203,6 +214,12 @@ class LifecycleTest {
             "INSERT INTO posts SELECT generate_series(1, 900), '{1}'",
             "SET enable_seqscan = off");
         assertThat(Sql.queryLong(connection, "SELECT count(*) FROM posts WHERE tags @> '{1}'"))
+            .isEqualTo(900);
+        executeSql(connection, "CREATE EXTENSION pg_trgm");
+        assertThat(
+                Sql.queryLong(
+                    connection,
+                    "SELECT count(*) FROM posts WHERE 'market' % ('markets' || left(id::text, 0))"))
             .isEqualTo(900);
       }
       assertThat(cluster.runCommand("shard", "add", "--no-rebalance"))
