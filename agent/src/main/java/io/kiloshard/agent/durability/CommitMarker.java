@@ -1,8 +1,8 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.SQLException;
 import java.time.Duration;
 
@@ -35,7 +35,8 @@ public final class CommitMarker {
   public static void commitMark(ShardRuntime runtime) throws SQLException {
     long mark =
         runtime.withConnection(
-            connection -> Queries.queryValue(connection, Long.class, CommitCounter.MARK_SQL));
+            connection ->
+                Queries.queryValue(connection, Long.class, "SELECT kiloshard.take_mark()"));
     runtime.awaitOnLoop(
         () -> {
           runtime.getService(CommitCounter.class).recordMark(mark);
