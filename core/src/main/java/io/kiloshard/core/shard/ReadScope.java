@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     call has its snapshot
  * @param buckets those in which the statement has read so far, with this call
  * @param partitionHash null unless the call selects only rows of that partition of one table
+ * @param timestamp unless 0, the call reads the state at this timestamp. See {@link #ofTimestamp}
  */
 public record ReadScope(
     TableSet tables,
@@ -22,7 +23,8 @@ public record ReadScope(
     long cutId,
     boolean isLastStep,
     BucketSet buckets,
-    @Nullable Long partitionHash) {
+    @Nullable Long partitionHash,
+ long timestamp) {
   /** Asks for the time since the last commit of any transaction that wrote the call's rows. */
   public static final ReadScope ALL_COMMITS = new ReadScope(TableSet.ALL, TableSet.ALL, 0, false);
 
@@ -31,6 +33,18 @@ public record ReadScope(
 
   public ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep) {
     this(tables, earlierTables, cutId, isLastStep, BucketSet.ALL, null);
+  }
+
+  public ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep, BucketSet buckets, @Nullable Long partitionHash) {
+    this(tables, earlierTables, cutId, isLastStep, buckets, partitionHash, 0);
+  }
+
+  /**
+   * Asks a read outside a transaction for exactly the commits up to {@code timestamp}. Its reply needs
+   * no validation. A shard that cannot serve it answers {@link ShardReply.Reason#SNAPSHOT_LOST}.
+   */
+  public static ReadScope ofTimestamp(long timestamp) {
+    return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, null, timestamp);
   }
 
   /** Asks only for the commit age of a query of a page. */
