@@ -40,47 +40,13 @@ import org.junit.jupiter.api.TestMethodOrder;
 /** Opens the data that commit 635fd07 wrote. The fixture's README describes its state. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ReleasedDataTest {
-  private static final Path FIXTURE = Path.of("src/test/resources/cluster-635fd07");
   private static final int MOVING_BUCKET = 469;
-
-  /** The columns, functions and privileges of the bookkeeping schema. */
-  private static final String DESCRIBE_SCHEMA =
-      """
-      SELECT concat_ws(' ', c.relname, c.relacl, attname, atttypid::regtype)
-        FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
-       WHERE relnamespace = 'kiloshard'::regnamespace AND attnum > 0
-       UNION ALL
-      SELECT concat_ws(' ', pg_get_functiondef(oid), proacl) FROM pg_proc
-       WHERE pronamespace = 'kiloshard'::regnamespace AND prokind <> 'a'
-       ORDER BY 1
-      """;
 
   private static TestCluster cluster;
 
   @BeforeAll
   static void startCluster() throws IOException {
-    EmptyCluster empty = EmptyCluster.create();
-    cluster = empty.cluster();
-    LocalTopology topology = LocalTopology.create(empty.firstPort(), 1, 1);
-    topology.addShard(0, false);
-    topology.addShard(0, false);
-    ClusterConfig config = topology.createConfig(cluster.getDirectory());
-    ConfigFile.writeConfig(cluster.getConfigFile(), config);
-    List<NodeConfig> storageNodes =
-        config.nodes().stream()
-            .filter(node -> node.role() == Role.SHARD || node.role() == Role.METADATA)
-            .toList();
-    config.nodes().forEach(node -> cluster.stopNode(node.name()));
-    for (NodeConfig node : storageNodes) {
-      cluster.startNode(node.name());
-    }
-    cluster.waitUntilReady();
-    for (NodeConfig node : config.getNodes(Role.SHARD)) {
-      loadDump(config, node);
-    }
-    loadMetadata(config);
-    cluster.runCommand("up");
-    cluster.runCommand("moves", "throttle", "0");
+    cluster = ReleasedClusters.startCluster("635fd07");
   }
 
   @AfterAll
@@ -90,9 +56,7 @@ class ReleasedDataTest {
 
   @Test
   void resolvesPreparedTransactionsByTheirDecisions() throws SQLException {
-    Polling.waitUntil(
-        "no transaction is prepared",
-        () -> cluster.queryShards("SELECT gid FROM pg_prepared_xacts").isEmpty());
+    ReleasedClusters.waitForPreparedTransactions(cluster);
     try (Connection connection = cluster.openConnection()) {
       assertThat(
               queryRows(
@@ -104,7 +68,7 @@ class ReleasedDataTest {
 
   @Test
   void finishesTheMove() throws SQLException {
-    waitForMove();
+    ReleasedClusters.waitForMove(cluster);
     try (Connection connection = cluster.openConnection()) {
       assertThat(queryLong(connection, "SELECT kiloshard.get_bucket(100)"))
           .isEqualTo(MOVING_BUCKET);
@@ -148,18 +112,14 @@ class ReleasedDataTest {
 
   @Test
   void newShardReplaysTheOldLogAndHasTheMigratedSchema() throws SQLException {
-    waitForMove();
+    ReleasedClusters.waitForMove(cluster);
     try (Connection connection = cluster.openConnection()) {
       executeSql(connection, "ALTER TABLE orders ADD COLUMN note text");
       cluster.runCommand("shard", "add");
       assertThat(queryLong(connection, "SELECT sum(amount) FROM orders WHERE buyer_id < 200"))
           .isEqualTo(820);
     }
-    try (Connection migrated = cluster.openShardConnection("shard-0");
-        Connection created = cluster.openShardConnection("shard-2")) {
-      assertThat(queryRows(migrated, DESCRIBE_SCHEMA))
-          .containsExactlyInAnyOrderElementsOf(queryRows(created, DESCRIBE_SCHEMA));
-    }
+    ReleasedClusters.assertMigratedSchema(cluster);
   }
 
   /** Runs before the tests whose schema changes store a new catalog. */
@@ -177,7 +137,7 @@ class ReleasedDataTest {
   /** A function that is replaced on the shards stands for one that another release has analyzed. */
   @Test
   void startingProxyRepeatsTheAnalysisOfFunctions() throws SQLException, IOException {
-    waitForMove();
+    ReleasedClusters.waitForMove(cluster);
     String definition =
         """
         CREATE OR REPLACE FUNCTION public.get_credit(OUT total bigint, bigint, bigint) LANGUAGE plpgsql
@@ -207,45 +167,4 @@ class ReleasedDataTest {
     }
   }
 
-  private static void waitForMove() {
-    Polling.waitUntil(
-        "the move has ended", () -> cluster.getStatus().at("/plan/targets_by_bucket").isEmpty());
-  }
-
-  private static void loadDump(ClusterConfig config, NodeConfig node) throws IOException {
-    var psql =
-        new ProcessBuilder(
-            PostgresInstallation.findInstallation().getProgram("psql").toString(),
-            "--no-psqlrc",
-            "--set=ON_ERROR_STOP=1",
-            "--host=" + node.host(),
-            "--port=" + node.port(),
-            "--username=" + ClusterConfig.SUPERUSER_NAME,
-            "--dbname=template1",
-            "--command=DROP DATABASE kiloshard WITH (FORCE)",
-            "--file=" + FIXTURE.resolve("schema.sql"),
-            "--command=SET session_replication_role = replica",
-            "--file=" + FIXTURE.resolve(node.name() + ".sql"));
-    psql.environment().put("PGPASSWORD", config.deriveShardPassword(ClusterConfig.SUPERUSER_NAME));
-    PostgresInstallation.runToCompletion(psql, "");
-  }
-
-  /** Stores the records as they are, except for the addresses. */
-  private static void loadMetadata(ClusterConfig config) throws IOException {
-    JsonNode records =
-        Json.decode(Files.readAllBytes(FIXTURE.resolve("metadata.json")), JsonNode.class);
-    for (JsonNode shard : records.at("/routing/shards")) {
-      NodeConfig node = config.getNode(shard.get("name").asText());
-      ((ObjectNode) shard).putPOJO("nodes", List.of(config.createShardNode(node)));
-    }
-    List<NodeConfig> idServers = config.getNodes(Role.ID_SERVER);
-    for (int number = 0; number < idServers.size(); number++) {
-      ((ObjectNode) records.get("id-ceilings/" + number).at("/holder/address"))
-          .put("port", idServers.get(number).rpcPort());
-    }
-    try (MetadataStore store = MetadataStore.connect(config)) {
-      Polling.waitUntil("ZooKeeper is connected", store::isConnected);
-      records.properties().forEach(entry -> store.createRecord(entry.getKey(), entry.getValue()));
-    }
-  }
 }
