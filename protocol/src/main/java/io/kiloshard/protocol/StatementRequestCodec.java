@@ -133,7 +133,10 @@ final class StatementRequestCodec {
 
   private static Requests.ReadScope encodeReadScope(ReadScope scope) {
     var builder =
-        Requests.ReadScope.newBuilder().setCutId(scope.cutId()).setIsLastStep(scope.isLastStep()).setTimestamp(scope.timestamp());
+        Requests.ReadScope.newBuilder()
+            .setCutId(scope.cutId())
+            .setIsLastStep(scope.isLastStep())
+            .setTimestamp(scope.timestamp());
     encodeTableSet(scope.tables(), builder::setTables);
     encodeTableSet(scope.earlierTables(), builder::setEarlierTables);
     ValueCodec.encodeBucketSubset(scope.buckets(), builder::setBuckets);
@@ -148,7 +151,8 @@ final class StatementRequestCodec {
         scope.getCutId(),
         scope.getIsLastStep(),
         ValueCodec.decodeBucketSubset(scope.hasBuckets(), scope.getBuckets()),
-        scope.hasPartitionHash() ? scope.getPartitionHash() : null, scope.getTimestamp());
+        scope.hasPartitionHash() ? scope.getPartitionHash() : null,
+        scope.getTimestamp());
   }
 
   private static Requests.StartTimes encodeStartTimes(StartTimes times) {

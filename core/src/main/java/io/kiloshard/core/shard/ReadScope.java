@@ -24,7 +24,7 @@ public record ReadScope(
     boolean isLastStep,
     BucketSet buckets,
     @Nullable Long partitionHash,
- long timestamp) {
+    long timestamp) {
   /** Asks for the time since the last commit of any transaction that wrote the call's rows. */
   public static final ReadScope ALL_COMMITS = new ReadScope(TableSet.ALL, TableSet.ALL, 0, false);
 
@@ -35,13 +35,20 @@ public record ReadScope(
     this(tables, earlierTables, cutId, isLastStep, BucketSet.ALL, null);
   }
 
-  public ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep, BucketSet buckets, @Nullable Long partitionHash) {
+  public ReadScope(
+      TableSet tables,
+      TableSet earlierTables,
+      long cutId,
+      boolean isLastStep,
+      BucketSet buckets,
+      @Nullable Long partitionHash) {
     this(tables, earlierTables, cutId, isLastStep, buckets, partitionHash, 0);
   }
 
   /**
-   * Asks a read outside a transaction for exactly the commits up to {@code timestamp}. Its reply needs
-   * no validation. A shard that cannot serve it answers {@link ShardReply.Reason#SNAPSHOT_LOST}.
+   * Asks a read outside a transaction for exactly the commits up to {@code timestamp}. Its reply
+   * needs no validation. A shard that cannot serve it answers {@link
+   * ShardReply.Reason#SNAPSHOT_LOST}.
    */
   public static ReadScope ofTimestamp(long timestamp) {
     return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, null, timestamp);

@@ -1,19 +1,11 @@
 package io.kiloshard.tests.lifecycle;
 
-import static io.kiloshard.core.testing.Polling.waitUntil;
-import static io.kiloshard.tests.harness.Sql.assertSqlState;
-import static io.kiloshard.tests.harness.Sql.executeSql;
-import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
-import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.cli.local.LocalTopology;
-import io.kiloshard.core.catalog.ForeignKey;
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.NodeConfig;
@@ -30,12 +22,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 
 /** Opens the data that a release wrote. Each fixture's README describes its state. */
 final class ReleasedClusters {
@@ -100,7 +86,8 @@ final class ReleasedClusters {
     }
   }
 
-  private static void loadDump(Path fixture, ClusterConfig config, NodeConfig node) throws IOException {
+  private static void loadDump(Path fixture, ClusterConfig config, NodeConfig node)
+      throws IOException {
     var psql =
         new ProcessBuilder(
             PostgresInstallation.findInstallation().getProgram("psql").toString(),

@@ -8,25 +8,13 @@ import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.agent.schema.ShardSchema;
-import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
-import io.kiloshard.core.json.Json;
-import io.kiloshard.core.postgres.PostgresInstallation;
-import io.kiloshard.core.testing.Polling;
-import io.kiloshard.metadata.MetadataStore;
-import io.kiloshard.tests.harness.EmptyCluster;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -166,5 +154,4 @@ class ReleasedDataTest {
       }
     }
   }
-
 }

@@ -2,40 +2,19 @@ package io.kiloshard.tests.lifecycle;
 
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
-import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kiloshard.agent.schema.ShardSchema;
-import io.kiloshard.cli.local.LocalTopology;
-import io.kiloshard.core.catalog.ForeignKey;
-import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.ConfigFile;
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
-import io.kiloshard.core.json.Json;
-import io.kiloshard.core.postgres.PostgresInstallation;
-import io.kiloshard.core.testing.Polling;
-import io.kiloshard.metadata.MetadataStore;
-import io.kiloshard.tests.harness.EmptyCluster;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 
 /** Opens the data that commit 32eb72d9 wrote. The fixture's README describes its state. */
 class ThirdReleaseDataTest {
@@ -56,10 +35,15 @@ class ThirdReleaseDataTest {
   @Test
   void resolvesPreparedTransactionsOfBothProtocols() throws SQLException {
     try (Connection connection = cluster.openConnection()) {
-      assertThat(queryString(connection,
-              "SELECT string_agg(account_id || '=' || balance, ' ' ORDER BY account_id) FROM accounts WHERE balance <> 100"))
+      assertThat(
+              queryString(
+                  connection,
+                  "SELECT string_agg(account_id || '=' || balance, ' ' ORDER BY account_id) FROM accounts WHERE balance <> 100"))
           .isEqualTo("1=90 3=110 4=120 6=60 10=140");
-      assertThat(queryRows(connection, "SELECT product_id, quantity FROM stock WHERE product_id IN (2, 7) ORDER BY 1"))
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT product_id, quantity FROM stock WHERE product_id IN (2, 7) ORDER BY 1"))
           .containsExactly(List.of("2", "48"), List.of("7", "50"));
     }
   }
@@ -72,15 +56,20 @@ class ThirdReleaseDataTest {
           "INSERT INTO orders (buyer_id, merchant_id, amount, currency) VALUES (200, 1, 35, '%s') RETURNING order_id";
       assertThat(queryLong(connection, insert.formatted("USD"))).isGreaterThan(highestId);
       assertSqlState("23503", connection, insert.formatted("JPY"));
-      assertThat(queryRows(connection, "SELECT amount FROM orders WHERE merchant_id = 1 ORDER BY amount DESC LIMIT 3"))
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT amount FROM orders WHERE merchant_id = 1 ORDER BY amount DESC LIMIT 3"))
           .containsExactly(List.of("37"), List.of("35"), List.of("33"));
       waitUntil(
           "the index has every order",
           () -> cluster.tryCommand("index", "verify", "orders_by_merchant").exitCode() == 0);
       for (int id = 11; id <= 14; id++) {
-        assertSqlState("23505", connection, "INSERT INTO members VALUES (" + id + ", 'member3@example.com')");
+        assertSqlState(
+            "23505", connection, "INSERT INTO members VALUES (" + id + ", 'member3@example.com')");
       }
-      assertSqlState("23514", connection, "UPDATE stock SET quantity = quantity - 51 WHERE product_id = 1");
+      assertSqlState(
+          "23514", connection, "UPDATE stock SET quantity = quantity - 51 WHERE product_id = 1");
       assertThat(queryRows(connection, "INSERT INTO notes (body) VALUES ('C') RETURNING *"))
           .containsExactly(List.of("3", "c"));
     }
@@ -90,7 +79,9 @@ class ThirdReleaseDataTest {
   void newShardGetsItsRowsAndHasTheMigratedSchema() throws SQLException {
     cluster.runCommand("shard", "add");
     try (Connection connection = cluster.openConnection()) {
-      assertThat(queryRows(connection, "SELECT count(*), sum(amount) FROM orders WHERE buyer_id < 200"))
+      assertThat(
+              queryRows(
+                  connection, "SELECT count(*), sum(amount) FROM orders WHERE buyer_id < 200"))
           .containsExactly(List.of("40", "820"));
     }
     ReleasedClusters.assertMigratedSchema(cluster);
