@@ -11,6 +11,7 @@ import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.AgentLoop;
+import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
@@ -122,6 +123,7 @@ public final class AgentServer implements AutoCloseable {
     OldTransactionReporter.install(context);
 
     closeActions.add(Recovery.install(context)::close);
+    context.addActivationHook(CeilingWait::waitForCeiling);
   }
 
   private AgentLoop getLoop(EventLoop loop) {

@@ -27,8 +27,9 @@ class LeaseGrantorTest {
                       group.next(),
                       config.getNode("agent-0").getRpcAddress(),
                       RpcSecurity.from(config))
-                  .join());
-      var poll = new ChangePoll(List.of(), List.of());
+                  .join(),
+              _ -> {});
+      var poll = new ChangePoll(List.of(), List.of(), 0);
       Polling.waitUntil(
           "a lease is granted",
           () ->
