@@ -1,5 +1,6 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -53,7 +53,7 @@ public final class Backend {
 
   /** The backends that one scatter opened would otherwise exit together, and occupy all CPUs. */
   private final long idleTimeoutNanos =
-      ThreadLocalRandom.current().nextLong(MIN_IDLE_TIMEOUT_NANOS, 2 * MIN_IDLE_TIMEOUT_NANOS);
+      Environment.getRandom().nextLong(MIN_IDLE_TIMEOUT_NANOS, 2 * MIN_IDLE_TIMEOUT_NANOS);
 
   private SessionSettings settings;
   private CompletableFuture<Outcome> exchange =

@@ -3,6 +3,7 @@ package io.kiloshard.agent.index;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
@@ -114,7 +115,7 @@ final class EntrySender {
     loop.schedule(
         () -> sendBatch(destination, batch),
         FeedSlots.computeDelayMillis(
-            destination.shardId(), agent.countShards(), System.currentTimeMillis()),
+            destination.shardId(), agent.countShards(), Environment.getEpochMillis()),
         TimeUnit.MILLISECONDS);
     return batch;
   }

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.move.DdlHoldMarker;
 import io.kiloshard.core.postgres.Queries;
@@ -34,7 +35,7 @@ final class DdlHold {
   private int restartCount;
   private long firstRestartNanos;
   private int failureCount;
-  private long idleDeadlineNanos = System.nanoTime();
+  private long idleDeadlineNanos = Environment.getNanos();
   private boolean isActive;
 
   DdlHold(ShardRuntime runtime) {
@@ -52,7 +53,7 @@ final class DdlHold {
     attemptCount++;
     if (!isActive
         && restartCount >= MIN_RESTART_COUNT
-        && System.nanoTime() - firstRestartNanos >= restartTimeoutNanos) {
+        && Environment.getNanos() - firstRestartNanos >= restartTimeoutNanos) {
       isActive = true;
       failureCount = 0;
       LOG.warn(
@@ -66,7 +67,7 @@ final class DdlHold {
   /** {@code hasFailed} is false for an attempt that has completed or was cancelled. */
   synchronized void endAttempt(boolean hasFailed) {
     attemptCount--;
-    idleDeadlineNanos = System.nanoTime() + (hasFailed ? IDLE_TIMEOUT.toNanos() : 0);
+    idleDeadlineNanos = Environment.getNanos() + (hasFailed ? IDLE_TIMEOUT.toNanos() : 0);
     if (hasFailed) {
       failureCount++;
       countRestart();
@@ -85,13 +86,13 @@ final class DdlHold {
       baseVersion = version;
       failureCount = 0;
       if (restartCount++ == 0) {
-        firstRestartNanos = System.nanoTime();
+        firstRestartNanos = Environment.getNanos();
       }
     }
   }
 
   private boolean isIdle() {
-    return attemptCount == 0 && System.nanoTime() - idleDeadlineNanos >= 0;
+    return attemptCount == 0 && Environment.getNanos() - idleDeadlineNanos >= 0;
   }
 
   private synchronized boolean isNeeded() {

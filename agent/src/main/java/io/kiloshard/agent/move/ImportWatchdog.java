@@ -2,6 +2,7 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -75,7 +76,7 @@ final class ImportWatchdog {
       }
     }
     hasBackends =
-        runtime.withConnection(connection -> checkBackends(connection, System.nanoTime()));
+        runtime.withConnection(connection -> checkBackends(connection, Environment.getNanos()));
   }
 
   /** Returns whether the shard has an importing backend. */

@@ -6,6 +6,7 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -137,22 +138,22 @@ public final class BatchPacer {
 
   /** Creates a pacer that samples the load for as long as {@code loop} runs. */
   public static BatchPacer start(
-      ClusterConfig config, EventLoop loop, int hostLoopCount, Supplier<Demand> demand) {
+      ClusterConfig config,
+      EventLoop loop,
+      int hostLoopCount,
+      Supplier<Demand> demand,
+      DoubleSupplier hostUtilization) {
     var pacer =
         new BatchPacer(
             TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BATCH_MAX_INTERVAL_MICROS)),
             config.getInt(Setting.BATCH_TARGET_CPU_PERCENT) / 100.0,
             Math.max(1, LoopPinner.CPU_COUNT / CPUS_PER_REPORT_PERMIT / hostLoopCount));
-    if (CpuSampler.isSupported()) {
-      var sampler = new CpuSampler();
-      loop.scheduleWithFixedDelay(
-          () ->
-              pacer.recordSample(
-                  sampler.sampleHostUtilization(), demand.get(), Environment.getNanos()),
-          0,
-          SAMPLE_INTERVAL_MILLIS,
-          TimeUnit.MILLISECONDS);
-    }
+    loop.scheduleWithFixedDelay(
+        () ->
+            pacer.recordSample(hostUtilization.getAsDouble(), demand.get(), Environment.getNanos()),
+        0,
+        SAMPLE_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
     return pacer;
   }
 }

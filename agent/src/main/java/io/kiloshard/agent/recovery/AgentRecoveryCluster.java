@@ -26,7 +26,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches local shards through JDBC and the others through their agents' control methods. */
-final class AgentRecoveryCluster implements RecoveryCluster {
+public final class AgentRecoveryCluster implements RecoveryCluster {
   private static final String RESOLVE_METHOD = "recovery.resolve";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final String DELETE_DECISIONS =
@@ -48,7 +48,7 @@ final class AgentRecoveryCluster implements RecoveryCluster {
 
   private final AgentContext agent;
 
-  AgentRecoveryCluster(AgentContext agent) {
+  public AgentRecoveryCluster(AgentContext agent) {
     this.agent = agent;
     agent
         .getControlMethods()

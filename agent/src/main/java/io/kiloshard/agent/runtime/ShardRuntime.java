@@ -2,6 +2,7 @@ package io.kiloshard.agent.runtime;
 
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.ShardInfo;
@@ -23,9 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One agent epoch of one shard. All in-memory state about the shard belongs to a runtime. When that
  * state is in doubt the runtime closes, and its successor terminates the old backends and loads the
- * state again. Thread-safe.
+ * state again. A simulation overrides its connections and threads. Thread-safe.
  */
-public final class ShardRuntime {
+public class ShardRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRuntime.class);
 
   /** Blocking work on a connection. */
@@ -67,7 +68,7 @@ public final class ShardRuntime {
     return agent;
   }
 
-  public EventLoop getEventLoop() {
+  public final EventLoop getEventLoop() {
     return eventLoop;
   }
 
@@ -153,7 +154,7 @@ public final class ShardRuntime {
       if (!isOpen()) {
         throw createClosedError();
       }
-      return result.join();
+      return Environment.prepareWait(result).join();
     } catch (CompletionException e) {
       throw SqlException.from(e);
     } finally {
@@ -183,7 +184,7 @@ public final class ShardRuntime {
   }
 
   /** Runs {@code hook} on the event loop once the runtime has closed. */
-  public void addCloseHook(Runnable hook) {
+  public final void addCloseHook(Runnable hook) {
     closeReason.thenRun(() -> getEventLoop().execute(hook));
   }
 
@@ -192,7 +193,7 @@ public final class ShardRuntime {
   }
 
   /** Closes this runtime. A new one follows while the shard is assigned to this agent. */
-  public void restart(String reason) {
+  public final void restart(String reason) {
     if (closeReason.complete(reason)) {
       LOG.info("Stopped serving {} at epoch {}: {}", info.name(), epoch, reason);
       loopCallAborts.forEach(Runnable::run);
@@ -216,7 +217,7 @@ public final class ShardRuntime {
     closeReason.join();
   }
 
-  public SqlException createClosedError() {
+  public final SqlException createClosedError() {
     return new SqlException(
         SqlState.UNAVAILABLE, info.name() + " is unavailable: " + closeReason.getNow("closing"));
   }

@@ -7,6 +7,7 @@ import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.SharedPageService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.pacing.BatchPacer;
+import io.kiloshard.agent.pacing.CpuSampler;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.config.ClusterConfig;
@@ -18,6 +19,7 @@ import io.kiloshard.core.rpc.RpcPeer;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.sql.SQLException;
+import java.util.function.DoubleSupplier;
 
 /**
  * What the shards of one event loop share. Loops share no request state, so proxies and page caches
@@ -33,6 +35,11 @@ public final class AgentLoop {
   private final LoopPinner pinner;
 
   public AgentLoop(AgentContext agent, EventLoop loop) {
+    this(agent, loop, CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0);
+  }
+
+  /** {@code hostUtilization} returns the busy share of the CPUs since its last call. */
+  public AgentLoop(AgentContext agent, EventLoop loop, DoubleSupplier hostUtilization) {
     this.agent = agent;
     this.loop = loop;
     ClusterConfig config = agent.getConfig();
@@ -52,7 +59,8 @@ public final class AgentLoop {
             config,
             loop,
             AgentLoad.countHostLoops(agent),
-            () -> AgentLoad.measureDemand(agent, loop));
+            () -> AgentLoad.measureDemand(agent, loop),
+            hostUtilization);
     BusyPoller.install(loop, config);
     pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
   }

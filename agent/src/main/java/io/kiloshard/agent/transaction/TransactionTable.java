@@ -8,6 +8,7 @@ import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
@@ -27,7 +28,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -136,7 +136,7 @@ public final class TransactionTable implements TransactionControl {
     escrow.removeWriter(statement);
     shard.metrics().isolatedStatements.increment();
     var localId =
-        new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
+        new TransactionId(Environment.getEpochMillis(), Environment.getRandom().nextLong());
     createTransaction(localId, statement.origin).executeAlone(statement, autocommitRunner);
   }
 

@@ -93,7 +93,7 @@ public final class ClusterClock {
    * Adds the {@code time} that a source has read since the counter value {@code sent}. Returns
    * false if it contradicts that source's earlier samples.
    */
-  synchronized boolean addSample(int sourceIndex, long sent, long time) {
+  public synchronized boolean addSample(int sourceIndex, long sent, long time) {
     long now = readCounter();
     boolean isConsistent = sources.get(sourceIndex).addSample(sent, time, now);
     List<ClockBounds> usable =

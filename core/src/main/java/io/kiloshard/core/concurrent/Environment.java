@@ -1,12 +1,14 @@
 package io.kiloshard.core.concurrent;
 
 import java.time.Instant;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 
 /**
- * The clocks and the randomness of the proxy and the agent. They are the system's, unless a
- * simulation has bound its own to the calling thread. Secrets use {@code SecureRandom} instead.
+ * The clocks, the randomness and the blocking calls of the proxy and the agent. They are the
+ * system's, unless a simulation has bound its own to the calling thread. Secrets use {@code
+ * SecureRandom} instead.
  */
 public final class Environment {
   /** What a simulation supplies. */
@@ -16,6 +18,12 @@ public final class Environment {
     Instant getInstant();
 
     RandomGenerator getRandom();
+
+    /** Runs {@code task} outside any event loop. */
+    void startBlockingTask(Runnable task);
+
+    /** Runs the rest of the simulation until {@code future} is done. */
+    void runUntilDone(Future<?> future);
   }
 
   private static final ScopedValue<Source> SOURCE = ScopedValue.newInstance();
@@ -39,6 +47,23 @@ public final class Environment {
   /** Returns a generator that only the calling thread may use. */
   public static RandomGenerator getRandom() {
     return SOURCE.isBound() ? SOURCE.get().getRandom() : ThreadLocalRandom.current();
+  }
+
+  /** Runs {@code task}, which may block, on a new virtual thread. */
+  public static void startBlockingTask(String name, Runnable task) {
+    if (SOURCE.isBound()) {
+      SOURCE.get().startBlockingTask(task);
+    } else {
+      Thread.ofVirtual().name(name).start(task);
+    }
+  }
+
+  /** Must precede a blocking wait for an event loop, which shares the thread in a simulation. */
+  public static <F extends Future<?>> F prepareWait(F future) {
+    if (SOURCE.isBound()) {
+      SOURCE.get().runUntilDone(future);
+    }
+    return future;
   }
 
   /** Runs {@code task} on the calling thread, with {@code source} instead of the system's. */

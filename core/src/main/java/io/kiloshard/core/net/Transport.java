@@ -39,6 +39,11 @@ public final class Transport {
   private static final BackgroundResolverGroup RESOLVER =
       new BackgroundResolverGroup(InetAddress::getAllByName);
 
+  /** An event loop of a simulation, whose connections use no socket. */
+  public interface VirtualNetwork {
+    Bootstrap createBootstrap();
+  }
+
   private Transport() {}
 
   public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
@@ -60,15 +65,19 @@ public final class Transport {
   }
 
   public static Bootstrap createTcpBootstrap(EventLoopGroup group) {
-    return createBootstrap(group)
-        .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
-        .option(ChannelOption.TCP_NODELAY, true);
+    return group instanceof VirtualNetwork network
+        ? network.createBootstrap()
+        : createBootstrap(group)
+            .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true);
   }
 
   /** Creates a bootstrap for addresses from {@link #createUnixAddress}. */
   public static Bootstrap createUnixBootstrap(EventLoopGroup group) {
-    return createBootstrap(group)
-        .channel(EPOLL ? EpollDomainSocketChannel.class : NioDomainSocketChannel.class);
+    return group instanceof VirtualNetwork network
+        ? network.createBootstrap()
+        : createBootstrap(group)
+            .channel(EPOLL ? EpollDomainSocketChannel.class : NioDomainSocketChannel.class);
   }
 
   public static SocketAddress createUnixAddress(String path) {

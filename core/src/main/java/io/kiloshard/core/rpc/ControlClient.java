@@ -2,6 +2,7 @@ package io.kiloshard.core.rpc;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
@@ -23,13 +24,20 @@ import java.util.concurrent.TimeoutException;
 public final class ControlClient implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  private final EventLoopGroup group = Transport.createEventLoopGroup("control-client", 1);
-  private final EventLoop loop = group.next();
+  private final EventLoopGroup group;
+  private final EventLoop loop;
   private final Map<InetSocketAddress, ReconnectingConnection> connections = new HashMap<>();
   private final RpcSecurity security;
 
   public ControlClient(RpcSecurity security) {
+    this(security, Transport.createEventLoopGroup("control-client", 1));
+  }
+
+  /** Closing the client stops {@code group}. */
+  public ControlClient(RpcSecurity security, EventLoopGroup group) {
     this.security = security;
+    this.group = group;
+    loop = group.next();
   }
 
   /** Calls {@code method} with a timeout of 30 seconds. */
@@ -50,7 +58,7 @@ public final class ControlClient implements AutoCloseable {
       Class<R> replyType,
       Duration timeout) {
     try {
-      return callAsync(address, method, request, replyType, timeout).get();
+      return Environment.prepareWait(callAsync(address, method, request, replyType, timeout)).get();
     } catch (ExecutionException e) {
       throw SqlException.from(e);
     } catch (InterruptedException e) {
@@ -69,25 +77,35 @@ public final class ControlClient implements AutoCloseable {
     byte[] body = Json.encode(request);
     var reply = new CompletableFuture<byte[]>();
     try {
-      loop.execute(() -> sendCall(address, method, body, reply));
+      loop.execute(
+          () -> {
+            var timer = loop.schedule(() -> {}, timeout.toMillis(), TimeUnit.MILLISECONDS);
+            // The listener also runs if the event loop stops, which cancels the timer.
+            timer.addListener(
+                _ -> {
+                  if (!reply.isDone()) {
+                    reply.completeExceptionally(new TimeoutException());
+                  }
+                });
+            reply.whenComplete((_, _) -> timer.cancel(false));
+            sendCall(address, method, body, reply);
+          });
     } catch (RejectedExecutionException e) {
       reply.completeExceptionally(
           new RpcException(SqlState.UNAVAILABLE, "the control client is closed"));
     }
-    return reply
-        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .handle(
-            (json, failure) -> {
-              if (failure instanceof TimeoutException) {
-                throw new RpcException(
-                    SqlState.OUTCOME_UNKNOWN,
-                    method + " on " + address + " timed out after " + timeout.toMillis() + " ms");
-              }
-              if (failure != null) {
-                throw SqlException.from(failure);
-              }
-              return Json.decode(json, replyType);
-            });
+    return reply.handle(
+        (json, failure) -> {
+          if (failure instanceof TimeoutException) {
+            throw new RpcException(
+                SqlState.OUTCOME_UNKNOWN,
+                method + " on " + address + " timed out after " + timeout.toMillis() + " ms");
+          }
+          if (failure != null) {
+            throw SqlException.from(failure);
+          }
+          return Json.decode(json, replyType);
+        });
   }
 
   @Override

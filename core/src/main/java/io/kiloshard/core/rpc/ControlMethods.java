@@ -2,6 +2,7 @@ package io.kiloshard.core.rpc;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
@@ -47,7 +48,7 @@ public final class ControlMethods {
       throw new SqlException(
           SqlState.OVERLOADED, "more than " + MAX_CONCURRENT_CALLS + " concurrent control calls");
     }
-    Thread.ofVirtual().name(method).start(() -> runHandler(handler, request, peer, requestId));
+    Environment.startBlockingTask(method, () -> runHandler(handler, request, peer, requestId));
   }
 
   private void runHandler(Handler<byte[]> handler, byte[] request, RpcPeer peer, int requestId) {

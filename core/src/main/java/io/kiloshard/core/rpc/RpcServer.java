@@ -85,19 +85,7 @@ public final class RpcServer implements AutoCloseable {
       Function<RpcPeer, RpcHandler> handlerFactory) {
     var channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     Consumer<Channel> addHandlers =
-        socket -> {
-          SslContext tls = security.serverTls();
-          if (tls != null) {
-            socket
-                .pipeline()
-                .addLast(
-                    tls.newHandler(
-                        socket.alloc(), TlsHandshakes.SHARED.createServerExecutor(socket)));
-          }
-          socket
-              .pipeline()
-              .addLast(new RpcPeer(socket, security, methods, handlerFactory).getChannel());
-        };
+        socket -> serveChannel(socket, security, methods, handlerFactory);
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
@@ -117,6 +105,22 @@ public final class RpcServer implements AutoCloseable {
     channels.add(serverChannel);
     return new RpcServer(
         channels, (InetSocketAddress) serverChannel.localAddress(), group, initializer);
+  }
+
+  /** Adds the handlers that serve an accepted connection. */
+  public static void serveChannel(
+      Channel socket,
+      RpcSecurity security,
+      ControlMethods methods,
+      Function<RpcPeer, RpcHandler> handlerFactory) {
+    SslContext tls = security.serverTls();
+    if (tls != null) {
+      socket
+          .pipeline()
+          .addLast(
+              tls.newHandler(socket.alloc(), TlsHandshakes.SHARED.createServerExecutor(socket)));
+    }
+    socket.pipeline().addLast(new RpcPeer(socket, security, methods, handlerFactory).getChannel());
   }
 
   /**

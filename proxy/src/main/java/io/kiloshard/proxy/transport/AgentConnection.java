@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.transport;
 
 import io.kiloshard.core.clock.ClusterClock;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -41,7 +42,7 @@ final class AgentConnection {
   private boolean connecting;
   private long attemptStartNanos;
   private boolean hasConnectFailed;
-  private long nextAttemptNanos = System.nanoTime();
+  private long nextAttemptNanos = Environment.getNanos();
 
   AgentConnection(EventLoop loop, LoopAddress address, RpcSecurity security, ClusterClock clock) {
     this.clock = clock;
@@ -54,7 +55,7 @@ final class AgentConnection {
     if (requests != null && isOpen()) {
       return load.trackRequest(requests.sendRequest(request));
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     if (nowNanos - nextAttemptNanos < 0
         || (connecting
             && nowNanos - attemptStartNanos > TimeUnit.MILLISECONDS.toNanos(MAX_QUEUE_MILLIS))) {
@@ -139,7 +140,7 @@ final class AgentConnection {
     requests = opened == null ? null : new ShardConnection(opened, clock);
     load = new AgentLoad(this::sendProbe, this::recordReply);
     recordReply();
-    nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
+    nextAttemptNanos = Environment.getNanos() + RECONNECT_INTERVAL_NANOS;
     for (int remaining = queue.size(); remaining > 0; remaining--) {
       QueuedRequest queued = queue.remove();
       sendRequest(queued.request()).thenAccept(queued.reply()::complete);

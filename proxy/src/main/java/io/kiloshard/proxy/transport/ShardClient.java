@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.transport;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -51,7 +51,7 @@ public final class ShardClient implements ShardTransport {
   private final DescribeBalancer describeBalancer = new DescribeBalancer(this::scheduleDelay);
 
   /** Its owner takes the Describes that this event loop diverts from the home shard. */
-  private final int alternateBucket = ThreadLocalRandom.current().nextInt(Buckets.COUNT);
+  private final int alternateBucket = Environment.getRandom().nextInt(Buckets.COUNT);
 
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final LoadShedder loadShedder;
@@ -59,7 +59,7 @@ public final class ShardClient implements ShardTransport {
   private final ReadLimiter pageProbes;
   private final Map<Integer, ReadLimiter> sharedPagesByBucket = new HashMap<>();
   private boolean isSilenceCheckScheduled;
-  private long nextRefreshNanos = System.nanoTime();
+  private long nextRefreshNanos = Environment.getNanos();
 
   public ShardClient(EventLoop loop, ClusterView view, RpcSecurity security) {
     this.loop = loop;
@@ -104,7 +104,7 @@ public final class ShardClient implements ShardTransport {
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    return Environment.getNanos();
   }
 
   @Override
@@ -225,7 +225,7 @@ public final class ShardClient implements ShardTransport {
   /** Chooses a random owner of buckets, and prefers one that is not known to be unavailable. */
   public int chooseShard() {
     List<Assignment> owners = view.getRouting().assignBuckets(BucketSet.ALL);
-    int startIndex = ThreadLocalRandom.current().nextInt(owners.size());
+    int startIndex = Environment.getRandom().nextInt(owners.size());
     for (int offset = 0; offset < owners.size(); offset++) {
       int shardId = owners.get((startIndex + offset) % owners.size()).shardId();
       if (getOutageNanos(shardId) < 0) {
@@ -247,7 +247,7 @@ public final class ShardClient implements ShardTransport {
 
   /** Asks another shard whether an unreachable one was removed or has a new primary. */
   public void refreshTopologyInBackground() {
-    long now = System.nanoTime();
+    long now = Environment.getNanos();
     if (now - nextRefreshNanos >= 0) {
       nextRefreshNanos = now + REFRESH_INTERVAL_NANOS;
       refreshTopology(chooseShard());
@@ -319,7 +319,7 @@ public final class ShardClient implements ShardTransport {
     private boolean unavailable;
     private long outageStartNanos;
     private long lastFailureNanos;
-    private long lastCompletionNanos = System.nanoTime();
+    private long lastCompletionNanos = Environment.getNanos();
     private boolean agentWasSilent;
     private boolean agentHasExited;
 
@@ -377,12 +377,13 @@ public final class ShardClient implements ShardTransport {
      */
     boolean hasLostAgent(long silenceMillis) {
       return agents.size() > 1
-          && System.nanoTime() - lastCompletionNanos >= TimeUnit.MILLISECONDS.toNanos(silenceMillis)
+          && Environment.getNanos() - lastCompletionNanos
+              >= TimeUnit.MILLISECONDS.toNanos(silenceMillis)
           && agents.stream().anyMatch(agent -> agent.isLost(silenceMillis));
     }
 
     long getOutageNanos() {
-      return unavailable && System.nanoTime() - lastFailureNanos < OUTAGE_GAP_NANOS
+      return unavailable && Environment.getNanos() - lastFailureNanos < OUTAGE_GAP_NANOS
           ? lastFailureNanos - outageStartNanos
           : -1;
     }
@@ -396,7 +397,7 @@ public final class ShardClient implements ShardTransport {
     }
 
     private void recordFailure(AgentConnection agent) {
-      long now = System.nanoTime();
+      long now = Environment.getNanos();
       if (getOutageNanos() < 0) {
         outageStartNanos = now - agent.getSilenceNanos();
         agentWasSilent = outageStartNanos != now;
@@ -416,7 +417,7 @@ public final class ShardClient implements ShardTransport {
         if (!view.stoppedShardIds.isEmpty()) {
           view.stoppedShardIds.remove(shard.id());
         }
-        lastCompletionNanos = agents.size() > 1 ? System.nanoTime() : 0;
+        lastCompletionNanos = agents.size() > 1 ? Environment.getNanos() : 0;
         servingAgentIndex = usedIndex;
         if (agents.get(usedIndex).equals(primaryAgent)) {
           triedStandbyIndexes.clear();
