@@ -1,7 +1,8 @@
 package io.kiloshard.core.concurrent;
 
 import java.time.Instant;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 
@@ -23,7 +24,7 @@ public final class Environment {
     void startBlockingTask(Runnable task);
 
     /** Runs the rest of the simulation until {@code future} is done. */
-    void runUntilDone(Future<?> future);
+    void runUntilDone(CompletableFuture<?> future);
   }
 
   private static final ScopedValue<Source> SOURCE = ScopedValue.newInstance();
@@ -58,8 +59,8 @@ public final class Environment {
     }
   }
 
-  /** Must precede a blocking wait for an event loop, which shares the thread in a simulation. */
-  public static <F extends Future<?>> F prepareWait(F future) {
+  /** Must precede a blocking wait for an event loop, because a simulation runs one thread at a time. */
+  public static <T extends @Nullable Object> CompletableFuture<T> prepareWait(CompletableFuture<T> future) {
     if (SOURCE.isBound()) {
       SOURCE.get().runUntilDone(future);
     }
