@@ -2,9 +2,9 @@ package io.kiloshard.core.concurrent;
 
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clocks, the randomness and the blocking calls of the proxy and the agent. They are the
@@ -59,8 +59,11 @@ public final class Environment {
     }
   }
 
-  /** Must precede a blocking wait for an event loop, because a simulation runs one thread at a time. */
-  public static <T extends @Nullable Object> CompletableFuture<T> prepareWait(CompletableFuture<T> future) {
+  /**
+   * Must precede a blocking wait for an event loop, because a simulation runs one thread at a time.
+   */
+  public static <T extends @Nullable Object> CompletableFuture<T> prepareWait(
+      CompletableFuture<T> future) {
     if (SOURCE.isBound()) {
       SOURCE.get().runUntilDone(future);
     }
