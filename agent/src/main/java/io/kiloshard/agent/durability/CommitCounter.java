@@ -167,8 +167,8 @@ public final class CommitCounter {
     return markNanos;
   }
 
-  long[] listRecentXids() {
-    return recentCommits.listXids();
+  RecentCommits getRecentCommits() {
+    return recentCommits;
   }
 
   public long countCommits() {
@@ -215,11 +215,11 @@ public final class CommitCounter {
     return earlier.epoch < acceptedEpoch || earlier.recentCommits.areCommitted(connection);
   }
 
-  /** Whether this disk has the commits that {@code file} names. */
-  boolean hasRecordedCommits(CommitRecordFile file, Connection connection) throws SQLException {
-    return extractEpoch(file.getCounter()) < acceptedEpoch
-        || (hasCommit(file.getCounter())
-            && RecentCommits.areCommitted(connection, file.getXids(), new String[0]));
+  /** Whether this disk has the commits that {@code recorded} names. */
+  boolean hasRecordedCommits(RecordedCommits recorded, Connection connection) throws SQLException {
+    return extractEpoch(recorded.counter()) < acceptedEpoch
+        || (hasCommit(recorded.counter())
+            && RecentCommits.areCommitted(connection, recorded.xids(), new String[0]));
   }
 
   private static long parseLong(byte[] text) {

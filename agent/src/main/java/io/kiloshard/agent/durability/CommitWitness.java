@@ -67,11 +67,11 @@ public final class CommitWitness implements AutoCloseable {
   private final PartnerWitness partners;
   private final MetadataSaves metadataSaves;
   private final Path file;
+  private final CommitLog log;
   private final String recordPath;
   private final Map<Integer, Long> counters = new ConcurrentHashMap<>();
   private final Map<Integer, CommitCounter> histories = new ConcurrentHashMap<>();
   private final Map<Integer, CheckedShard> checkedShards = new ConcurrentHashMap<>();
-  private final Map<Integer, CommitRecordFile> recordFiles = new ConcurrentHashMap<>();
   private final Map<ShardRuntime, WitnessWait> waits = new ConcurrentHashMap<>();
   private final Set<ShardRuntime> skippedRuntimes = ConcurrentHashMap.newKeySet();
   private final List<Thread> threads = new ArrayList<>();
@@ -85,11 +85,12 @@ public final class CommitWitness implements AutoCloseable {
     metadataSaves = new MetadataSaves(agent);
     file = agent.getConfig().getNodeDirectory(agent.getName()).resolve("commit-counters.json");
     recordPath = RECORD_PREFIX + agent.getName();
+    loadFile();
+    log = new CommitLog(agent.getConfig().getNodeDirectory(agent.getName()));
   }
 
   public static CommitWitness start(AgentContext agent) {
     var witness = new CommitWitness(agent);
-    witness.loadFile();
     agent
         .getControlMethods()
         .registerMethod(WitnessWait.LIST_METHOD, Empty.class, _ -> witness.listWaits())
@@ -106,6 +107,7 @@ public final class CommitWitness implements AutoCloseable {
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
+    log.close();
     try {
       saveFile();
     } catch (IOException e) {
@@ -120,19 +122,17 @@ public final class CommitWitness implements AutoCloseable {
   public void checkShard(ShardRuntime runtime, CommitCounter history) throws SQLException {
     int shardId = runtime.getShardId();
     partners.loadCounters(runtime);
-    CommitRecordFile recordFile =
-        recordFiles.computeIfAbsent(
-            shardId, _ -> new CommitRecordFile(file.resolveSibling("last-commits-" + shardId)));
+    RecordedCommits recorded = log.getCommits(shardId);
     CommitCounter previous = histories.get(shardId);
     if (!runtime.withConnection(
         connection ->
-            history.hasRecordedCommits(recordFile, connection)
+            history.hasRecordedCommits(recorded, connection)
                 && (previous == null || history.hasLastCommits(previous, connection)))) {
-      throw markStale(runtime, recordFile.getCounter());
+      throw markStale(runtime, recorded.counter());
     }
     checkCounters(runtime, history);
     if (!history.isFirstEpoch()
-        && !hasCheckedServer(runtime, recordFile.getCounter())
+        && !hasCheckedServer(runtime, recorded.counter())
         && !hasCheckedServer(runtime, collectCounters().getOrDefault(shardId, 0L))) {
       try {
         waitForWitnesses(runtime, history);
@@ -148,7 +148,7 @@ public final class CommitWitness implements AutoCloseable {
     checkedShards.put(shardId, new CheckedShard(runtime, history));
     checkCounters(runtime, history);
     histories.put(shardId, history);
-    var recorder = new CommitRecorder(runtime, history, recordFile, metadataSaves);
+    var recorder = new CommitRecorder(runtime, history, log, metadataSaves);
     runtime.putService(CommitRecorder.class, recorder);
     runtime.awaitOnLoop(recorder::recordCommits);
   }

@@ -4,7 +4,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -22,7 +22,7 @@ final class MetadataSaves {
 
   private final AgentContext agent;
   private final Semaphore requests = new Semaphore(0);
-  private volatile CountDownLatch nextSave = new CountDownLatch(1);
+  private volatile CompletableFuture<Void> nextSave = new CompletableFuture<>();
   private volatile Map<Integer, Long> savedMarkNanosByShardId = Map.of();
 
   /** Whether a wait has timed out, or a save has failed, since the last successful save. */
@@ -32,24 +32,23 @@ final class MetadataSaves {
     this.agent = agent;
   }
 
-  /** Blocks until ZooKeeper has a recent counter of {@code shardId}, unless it is unavailable. */
-  void awaitRecentCounter(int shardId) {
+  /** Completes once ZooKeeper has a recent counter of {@code shardId}, unless it is unavailable. */
+  CompletableFuture<Void> requireRecentCounter(int shardId) {
     Long markNanos = savedMarkNanosByShardId.get(shardId);
     if ((markNanos != null && System.nanoTime() - markNanos < MAX_MARK_AGE.toNanos())
         || isFailing
         || agent.findShard(shardId) == null
         || !agent.getMetadataStore().isConnected()) {
-      return;
+      return CompletableFuture.completedFuture(null);
     }
-    CountDownLatch save = nextSave;
+    CompletableFuture<Void> save = nextSave.copy();
     requests.release();
-    try {
-      if (!save.await(SAVE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
-        isFailing = true;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    return save.orTimeout(SAVE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(
+            _ -> {
+              isFailing = true;
+              return null;
+            });
   }
 
   /**
@@ -61,8 +60,8 @@ final class MetadataSaves {
     if (requests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS)) {
       requests.drainPermits();
     }
-    CountDownLatch save = nextSave;
-    nextSave = new CountDownLatch(1);
+    CompletableFuture<Void> save = nextSave;
+    nextSave = new CompletableFuture<>();
     var markNanosByShardId = new HashMap<Integer, Long>();
     histories.forEach(
         (shardId, history) -> {
@@ -78,7 +77,7 @@ final class MetadataSaves {
       isFailing = true;
       throw e;
     } finally {
-      save.countDown();
+      save.complete(null);
     }
   }
 }

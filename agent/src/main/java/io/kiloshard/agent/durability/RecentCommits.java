@@ -13,7 +13,7 @@ import java.util.Arrays;
  */
 final class RecentCommits {
   /** The last commit in the WAL is among these unless more than this many finish concurrently. */
-  private static final int CAPACITY = 256;
+  static final int CAPACITY = 256;
 
   /** The status of an ID that is not assigned yet is an error, and that of an old one is NULL. */
   private static final String FIND_UNCOMMITTED =
@@ -43,7 +43,7 @@ final class RecentCommits {
   }
 
   boolean areCommitted(Connection connection) throws SQLException {
-    return areCommitted(connection, listXids(), listPreparedNames());
+    return areCommitted(connection, listXids(0), listPreparedNames());
   }
 
   static boolean areCommitted(Connection connection, long[] xids, String[] preparedNames)
@@ -51,8 +51,17 @@ final class RecentCommits {
     return !Queries.queryValue(connection, Boolean.class, FIND_UNCOMMITTED, xids, preparedNames);
   }
 
-  synchronized long[] listXids() {
-    return Arrays.stream(xids).filter(xid -> xid != 0).toArray();
+  /** Returns the number of transaction IDs in the whole epoch. */
+  synchronized long countXids() {
+    return xidCount;
+  }
+
+  /** Returns the retained transaction IDs after the epoch's first {@code skippedCount}, in order. */
+  synchronized long[] listXids(long skippedCount) {
+    long firstIndex = Math.max(skippedCount, xidCount - CAPACITY);
+    var result = new long[(int) (xidCount - firstIndex)];
+    Arrays.setAll(result, index -> xids[Math.floorMod(firstIndex + index, CAPACITY)]);
+    return result;
   }
 
   private synchronized String[] listPreparedNames() {
