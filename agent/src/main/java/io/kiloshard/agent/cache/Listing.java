@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.ArrayList;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
@@ -116,6 +117,8 @@ final class Listing {
   /** The writes since its creation, which bound how far a cursor has been displaced. */
   long writeCount;
 
+  final List<FrozenPage> frozenPages = new ArrayList<>(0);
+
   long chargedBytes;
   boolean isEvicted;
 
@@ -200,17 +203,19 @@ final class Listing {
     return stale;
   }
 
+  /** Tests whether {@code row} has this listing's partition and columns. */
+  boolean acceptsRow(WrittenRow row) {
+    return format != null
+        && row.format().hasSameColumns(format)
+        && Arrays.equals(row.partitionValue(), partitionValue);
+  }
+
   /** Keeps {@code row} as the change between the two versions, and returns the added bytes. */
   long addChange(
-      int bucket, long oldVersion, long newVersion, WrittenRow row, long commitStartNanos) {
-    if (format == null
-        || !row.format().hasSameColumns(format)
-        || !Arrays.equals(row.partitionValue(), partitionValue)) {
-      return 0;
-    }
+      int bucket, long oldVersion, long newVersion, byte[] row, long commitStartNanos) {
     long oldBytes = ownBytes;
-    changes.add(new Change(bucket, oldVersion, newVersion, row.data(), commitStartNanos));
-    ownBytes += CHANGE_OVERHEAD_BYTES + row.data().length;
+    changes.add(new Change(bucket, oldVersion, newVersion, row, commitStartNanos));
+    ownBytes += CHANGE_OVERHEAD_BYTES + row.length;
     removeChanges(getMaxChangeCount());
     return ownBytes - oldBytes;
   }

@@ -197,10 +197,15 @@ public final class PageCache {
         if (index < 0 || listing.writeTimes[index] == clock) {
           continue;
         }
-        if (row != null && buckets.size() == 1) {
+        byte[] data =
+            row != null && buckets.size() == 1 && listing.acceptsRow(row) ? row.data() : null;
+        for (FrozenPage page : listing.frozenPages) {
+          page.recordWrite(bucket, data, commitStartNanos);
+        }
+        if (data != null) {
           chargeBytes(
               listing,
-              listing.addChange(bucket, listing.writeTimes[index], clock, row, commitStartNanos));
+              listing.addChange(bucket, listing.writeTimes[index], clock, data, commitStartNanos));
         }
         listing.writeTimes[index] = clock;
       }

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
@@ -53,7 +52,7 @@ final class PageRead {
   private final ReadPage request;
   private final List<Assignment> assignments;
   private final PageQueries queries;
-  private final long arrivalNanos;
+  private final @Nullable PageStart pageStart;
 
   /** The listing's versions when the request arrived, if it has waited for another refresh. */
   private long @Nullable [] arrivalVersions;
@@ -76,7 +75,7 @@ final class PageRead {
     policy = source.getListingPolicy();
     this.plan = plan;
     this.request = request;
-    arrivalNanos = cache.loop.ticker().nanoTime();
+    pageStart = PageStart.computeBounds(request, source, cache.loop.ticker());
     queries = new PageQueries(cache.loop.ticker(), source, plan, request);
     assignments = request.group().getAssignments();
   }
@@ -156,16 +155,13 @@ final class PageRead {
     return indexRead.readPage(getTableSlot());
   }
 
-  /**
-   * The page has every commit that was acknowledged before its arrival. If no other agent has a
-   * part of it, that time is an exact start.
-   */
+  /** The proxy's own comparison of an age has the round trip as its margin of error. */
   private long measureCommitAgeNanos() {
-    long startNanos = queries.getCommitStartNanos();
-    if (request.group().getBuckets().size() == Buckets.COUNT) {
-      return startNanos - arrivalNanos > 0 ? 0 : ShardReply.NO_COMMIT;
+    long commitStartNanos = queries.getCommitStartNanos();
+    if (pageStart == null) {
+      return cache.loop.ticker().nanoTime() - commitStartNanos;
     }
-    return cache.loop.ticker().nanoTime() - startNanos;
+    return commitStartNanos - pageStart.earliestNanos() > 0 ? 0 : ShardReply.NO_COMMIT;
   }
 
   private long getCrossShardAgeNanos() {
@@ -191,17 +187,48 @@ final class PageRead {
    * The buckets of an overdue write are queried, so that their shard decides whether it is visible.
    */
   private CompletableFuture<RowBatch> readAfterPendingWrites(PageCall.Lookup lookup) {
-    return cache
-        .pendingWrites
-        .awaitWrites(getTableSlot(), lookup.partitionHash())
+    // A subscriber can learn late of a write that has long been pending, as with a new lease.
+    long latestNanos =
+        pageStart == null || policy.isShared()
+            ? cache.loop.ticker().nanoTime()
+            : pageStart.latestNanos();
+    List<PendingWrites.Entry> writes =
+        cache.pendingWrites.listWrites(getTableSlot(), lookup.partitionHash(), latestNanos);
+    FrozenPage frozen = writes.isEmpty() ? null : tryFreezePage(lookup, writes);
+    return PendingWrites.awaitWrites(writes)
         .thenCompose(
             overdueBuckets -> {
+              RowBatch rows = frozen == null ? null : frozen.finishPage();
+              if (frozen != null && rows != null && queries.findBlockedBuckets().isEmpty()) {
+                queries.recordCommitStart(frozen.getCommitStartNanos());
+                return completedFuture(rows);
+              }
               if (!overdueBuckets.isEmpty()) {
                 cache.invalidatePartition(overdueBuckets, lookup.partitionHash());
               }
               arrivalVersions = null;
               return readThroughCache(lookup);
             });
+  }
+
+  /** Returns null unless a current listing has the page. */
+  private @Nullable FrozenPage tryFreezePage(
+      PageCall.Lookup lookup, List<PendingWrites.Entry> awaitedWrites) {
+    arrivalVersions = null;
+    Listing listing = cache.findListing(lookup, Listing.Key.of(request), plan.getComparator());
+    Listing.Snapshot snapshot = listing == null ? null : listing.getSnapshot();
+    if (listing == null
+        || snapshot == null
+        || !listing.key.group().equals(request.group())
+        || !isCurrent(listing)) {
+      return null;
+    }
+    int start = plan.countRowsBeforePage(snapshot.rows(), lookup);
+    if (!snapshot.rows().coversRows(start + request.rowCount())) {
+      return null;
+    }
+    recordRead(listing);
+    return new FrozenPage(cache, listing, start, plan, request, awaitedWrites);
   }
 
   private CompletableFuture<RowBatch> readFromShards() {

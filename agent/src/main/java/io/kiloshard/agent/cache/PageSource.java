@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -27,6 +28,10 @@ public interface PageSource {
   /** Returns the latest time of an event whose age is in the reply to a query. */
   default long computeEventNanos(long ageNanos, long nowNanos) {
     return nowNanos - ageNanos;
+  }
+
+  default TimeInterval readClusterTime() {
+    return TimeInterval.UNKNOWN;
   }
 
   /** Tests whether this event loop serves the shard. */

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.ArrayList;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch.PendingWrite;
 import io.netty.channel.EventLoop;
@@ -19,7 +20,14 @@ final class PendingWrites {
   /**
    * A write that is pending for longer may have lost its proxy, which only its shard can detect.
    */
-  private static final long WAIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Under load, ordinary commits exceed the least timeout, and their queries add to the load. */
+  private static final int TIMEOUT_PER_MEAN_DURATION = 5;
+
+  private static final int DURATION_SAMPLE_COUNT = 64;
 
   private static final long MAX_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int PARTITION_SLOT_COUNT = 4093;
@@ -31,14 +39,24 @@ final class PendingWrites {
     final PendingWrite write;
     private final long startNanos = loop.ticker().nanoTime();
     private @Nullable CompletableFuture<Void> endOrTimeout;
+    private boolean isPending = true;
 
     private Entry(PendingWrite write) {
       this.write = write;
     }
 
+    boolean isPending() {
+      return isPending;
+    }
+
     /** Must follow the write's changes. Waiting pages continue in a later task. */
     void remove() {
       entries.remove(this);
+      isPending = false;
+      if (write.partitionHash() != null) {
+        long durationNanos = Math.min(loop.ticker().nanoTime() - startNanos, getTimeoutNanos());
+        meanDurationNanos += (durationNanos - meanDurationNanos) / DURATION_SAMPLE_COUNT;
+      }
       if (write.spansShards()) {
         recordCrossShardWrite(write.tableSlot(), write.partitionHash());
       }
@@ -53,7 +71,7 @@ final class PendingWrites {
         var future = new CompletableFuture<Void>();
         loop.schedule(
             () -> future.complete(null),
-            startNanos + WAIT_TIMEOUT_NANOS - loop.ticker().nanoTime(),
+            startNanos + getTimeoutNanos() - loop.ticker().nanoTime(),
             TimeUnit.NANOSECONDS);
         endOrTimeout = future;
       }
@@ -71,6 +89,9 @@ final class PendingWrites {
   private final long[] anyEndNanos = new long[Invalidations.ALL_TABLES + 1];
 
   private final long[] partitionEndNanos = new long[PARTITION_SLOT_COUNT];
+
+  /** The moving average of the time for which a commit of one partition is pending. */
+  private long meanDurationNanos;
 
   PendingWrites(EventLoop loop) {
     this.loop = loop;
@@ -96,19 +117,33 @@ final class PendingWrites {
   }
 
   /**
-   * Waits for the partition's writes that are pending now. Completes with the buckets of those that
-   * have not ended in time.
+   * Returns the partition's pending writes, except the commits of its rows that were registered
+   * after {@code latestNanos}. Those were not visible anywhere at that time.
    */
-  CompletableFuture<BucketSet> awaitWrites(int tableSlot, Long partitionHash) {
-    CompletableFuture<BucketSet> overdueBuckets = NO_BUCKETS;
+  List<Entry> listWrites(int tableSlot, Long partitionHash, long latestNanos) {
+    var writes = new ArrayList<Entry>();
     for (Entry entry : entries) {
-      if (mayAffect(entry.write, tableSlot, partitionHash)) {
-        overdueBuckets =
-            overdueBuckets.thenCombine(
-                entry.awaitEndOrTimeout(),
-                (buckets, _) ->
-                    entries.contains(entry) ? buckets.union(entry.write.buckets()) : buckets);
+      if (mayAffect(entry.write, tableSlot, partitionHash)
+          && (entry.write.partitionHash() == null || entry.startNanos - latestNanos <= 0)) {
+        writes.add(entry);
       }
+    }
+    return writes;
+  }
+
+  /** Waits for the partition's writes that are pending now. */
+  CompletableFuture<BucketSet> awaitWrites(int tableSlot, Long partitionHash) {
+    return awaitWrites(listWrites(tableSlot, partitionHash, loop.ticker().nanoTime()));
+  }
+
+  /** Waits for {@code writes}. Completes with the buckets of those that have not ended in time. */
+  static CompletableFuture<BucketSet> awaitWrites(List<Entry> writes) {
+    CompletableFuture<BucketSet> overdueBuckets = NO_BUCKETS;
+    for (Entry entry : writes) {
+      overdueBuckets =
+          overdueBuckets.thenCombine(
+              entry.awaitEndOrTimeout(),
+              (buckets, _) -> entry.isPending ? buckets.union(entry.write.buckets()) : buckets);
     }
     return overdueBuckets;
   }
@@ -133,6 +168,11 @@ final class PendingWrites {
                 nowNanos - tableEndNanos[tableSlot],
                 nowNanos - partitionEndNanos[getPartitionSlot(partitionHash)]);
     return Math.min(ageNanos, nowNanos - tableEndNanos[Invalidations.ALL_TABLES]);
+  }
+
+  private long getTimeoutNanos() {
+    return Math.clamp(
+        TIMEOUT_PER_MEAN_DURATION * meanDurationNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   }
 
   private void recordCrossShardWrite(int tableSlot, @Nullable Long partitionHash) {

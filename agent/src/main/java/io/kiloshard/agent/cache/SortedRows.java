@@ -158,12 +158,25 @@ final class SortedRows {
     System.arraycopy(buckets, offset + startIndex, targetBuckets, targetIndex, count);
   }
 
-  /** Adds {@code row}, or replaces the one with its sort key, which must be unique. */
-  void putRow(byte[] row, int bucket, RowComparator comparator, int maxRowCount) {
+  /** Returns a copy of up to {@code maxRowCount} rows, which is complete if no row follows them. */
+  SortedRows copyRange(int startIndex, int maxRowCount) {
+    int count = Math.min(maxRowCount, rowCount - startIndex);
+    byte[][] copiedRows = new byte[count][];
+    short[] copiedBuckets = new short[count];
+    copyTo(startIndex, copiedRows, copiedBuckets, 0, count);
+    return new SortedRows(
+        copiedRows, copiedBuckets, count, isComplete && startIndex + count == rowCount);
+  }
+
+  /**
+   * Adds {@code row}, or replaces the one with its sort key, which must be unique. Returns its
+   * index, or -1 if it lies beyond the known rows.
+   */
+  int putRow(byte[] row, int bucket, RowComparator comparator, int maxRowCount) {
     RowCursor cursor = comparator.createCursor(new RowBatch(row, 0, row.length, 1));
     int index = findRowIndex(0, cursor, false);
     if (!coversRows(index + 1)) {
-      return;
+      return -1;
     }
     if (index < rowCount && cursor.compareKeys(rows[offset + index]) == 0) {
       rowBytes -= rows[offset + index].length;
@@ -178,6 +191,7 @@ final class SortedRows {
     rows[offset + index] = row;
     buckets[offset + index] = (short) bucket;
     rowBytes += row.length;
+    return index;
   }
 
   /** Drops the rows beyond {@code maxRowCount}, and makes space for an eighth more. */

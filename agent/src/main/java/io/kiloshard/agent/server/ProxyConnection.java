@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
@@ -188,6 +189,11 @@ final class ProxyConnection implements RpcHandler, PageSource {
                 (reply, timestamp) -> loop.execute(() -> replySink.sendReply(reply, timestamp)));
           });
     }
+  }
+
+  @Override
+  public TimeInterval readClusterTime() {
+    return clock.readTime();
   }
 
   @Override

@@ -51,6 +51,10 @@ public final class AgentClock {
     proxyLatest = Math.max(proxyLatest, latest);
   }
 
+  public TimeInterval readTime() {
+    return TimeInterval.readClock(clock);
+  }
+
   /** Returns the lowest timestamp that a commit may get now. Without a clock it stands still. */
   public long getPhysicalTime() {
     long latest = clock.getLatest();

@@ -1,5 +1,6 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,8 @@ public sealed interface ShardRequest {
   /**
    * Asks an agent for the first {@code rowCount} rows of a sorted query over several of its shards,
    * outside any transaction. The other components are those of {@link Execute}.
+   *
+   * @param startTime when the proxy began the attempt, which is the same for all of its requests
    */
   record ReadPage(
       ShardGroup group,
@@ -122,8 +125,14 @@ public sealed interface ShardRequest {
       long catalogVersion,
       long queryId,
       int holdBudgetMillis,
-      long[] commitCounters)
+      long[] commitCounters,
+      TimeInterval startTime)
       implements ShardRequest {
+    /** Creates a request without a start time, which only a page of several groups needs. */
+    public ReadPage(ShardGroup group, PageCall call, int rowCount, SessionSettings settings, long catalogVersion, long queryId, int holdBudgetMillis, long[] commitCounters) {
+      this(group, call, rowCount, settings, catalogVersion, queryId, holdBudgetMillis, commitCounters, TimeInterval.UNKNOWN);
+    }
+
     @Override
     public int shardId() {
       return group.getAssignments().getFirst().shardId();

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
@@ -53,6 +54,7 @@ public final class AgentPageReader {
   private final int sourceCount;
   private final boolean spansShards;
   private long startNanos;
+  private TimeInterval startTime = TimeInterval.UNKNOWN;
   private boolean isUnordered;
 
   private BucketSet unavailableBuckets = BucketSet.EMPTY;
@@ -93,6 +95,10 @@ public final class AgentPageReader {
     Supplier<CompletableFuture<RowBatch>> read =
         () -> {
           startNanos = Environment.getNanos();
+          // After an earlier round, the commits must precede the start of the statement instead.
+          if (sourceCount > 1 && dispatcher.getValidator().findEarlierOrderCheck() == null) {
+            startTime = view.readClusterTime();
+          }
           return merge.mergeRows(sourceCount, this::readRows);
         };
     return (isShared ? dispatcher.getClient().runSharedPage(findCachingBucket(), read) : read.get())
@@ -161,7 +167,7 @@ public final class AgentPageReader {
     return Futures.mapConcurrently(
         isShared ? List.of(routing.getAllShards()) : routing.assignToAgents(buckets),
         group -> {
-          ShardRequest.ReadPage page = dispatcher.createPageRequest(group, call, rowCount);
+          ShardRequest.ReadPage page = dispatcher.createPageRequest(group, call, rowCount, startTime);
           ShardRequest request =
               isShared ? new ShardRequest.ReadSharedPage(findCachingShard(routing), page) : page;
           return dispatcher

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
@@ -112,6 +113,10 @@ public final class ClusterView {
   /** Returns how many pages the agents have left to this proxy, which then queried every shard. */
   public long getPageFallbackCount() {
     return pageFallbackCount.sum();
+  }
+
+  public TimeInterval readClusterTime() {
+    return TimeInterval.readClock(clock);
   }
 
   public void recordStatementCut() {
