@@ -83,7 +83,7 @@ final class FrozenPage {
     var shardBuckets =
         request.group().getAssignments().get(request.group().findIndex(bucket)).buckets();
     for (PendingWrites.Entry entry : awaitedWrites) {
-      if (entry.isPending() && entry.write.buckets().intersects(shardBuckets)) {
+      if (!entry.hasResumedWaiters() && entry.write.buckets().intersects(shardBuckets)) {
         return true;
       }
     }

@@ -40,6 +40,7 @@ final class PendingWrites {
     private final long startNanos = loop.ticker().nanoTime();
     private @Nullable CompletableFuture<Void> endOrTimeout;
     private boolean isPending = true;
+    private boolean hasResumedWaiters;
 
     private Entry(PendingWrite write) {
       this.write = write;
@@ -49,7 +50,15 @@ final class PendingWrites {
       return isPending;
     }
 
-    /** Must follow the write's changes. Waiting pages continue in a later task. */
+    /** Tests whether the task that ended this awaited write has passed, with all its changes. */
+    boolean hasResumedWaiters() {
+      return hasResumedWaiters;
+    }
+
+    /**
+     * The write's changes must be recorded by the end of this task. Waiting pages continue in a
+     * later one.
+     */
     void remove() {
       entries.remove(this);
       isPending = false;
@@ -62,7 +71,10 @@ final class PendingWrites {
       }
       CompletableFuture<Void> waiters = endOrTimeout;
       if (waiters != null) {
-        loop.execute(() -> waiters.complete(null));
+        loop.execute(() -> {
+hasResumedWaiters = true;
+waiters.complete(null);
+});
       }
     }
 

@@ -119,6 +119,7 @@ class BusyListingTest {
       Runnable commit = prepareWrite(0, 0);
       simulation.advanceTime(40);
       commit.run();
+      simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
     }
     Runnable slowCommit = prepareWrite(3, 1);
     startPage(simulation.readClusterTime(), 2);
