@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Finds one page of a sorted scatter by distributed rank search.
  *
- * <p>Sampling steps advance each shard's position to a row just before the offset. They only yield
- * hints: the last step reads one window per shard and proves from those rows alone that the page is
+ * <p>An estimate, or else sampling steps, put each shard's position at a row just before the offset.
+ * They only yield hints: the last step reads one window per shard and proves from those rows alone that the page is
  * exact. No snapshot is held between steps, so concurrent writes and moves can cost another step,
  * but cannot change the answer. See journal/offset-paging.md.
  */
@@ -117,6 +117,33 @@ final class PageSearch {
   private CompletableFuture<Optional<RowBatch>> searchShards(BucketSet buckets) {
     statements.getPageCalls().findPartitionHash(parameters).ifPresent(gateway::restrictToPartition);
     shardCount = Math.max(gateway.countShards(buckets), 1);
+    Window estimate =
+        shardCount == 1 || isShallow(range)
+            ? null
+            : statements
+                .getPositionEstimator()
+                .estimateWindow(buckets, gateway.splitByShard(buckets), range);
+    return estimate == null ? searchFromStart(buckets) : fetchEstimatedPage(estimate);
+  }
+
+  private CompletableFuture<Optional<RowBatch>> fetchEstimatedPage(Window estimate) {
+    windows.add(estimate);
+    WindowMerge merge =
+        createPageMerge((int) (range.offset() - estimate.position * estimate.shardCount));
+    return merge
+        .mergeRequestedRows()
+        .thenCompose(
+            outcome -> {
+              if (outcome == Outcome.PROVEN) {
+                return CompletableFuture.completedFuture(Optional.of(merge.getOutput()));
+              }
+              statements.getPositionEstimator().recordFailure();
+              windows.clear();
+              return searchFromStart(estimate.buckets);
+            });
+  }
+
+  private CompletableFuture<Optional<RowBatch>> searchFromStart(BucketSet buckets) {
     var window = new Window(buckets, 1.0 / shardCount);
     window.position = shardCount == 1 ? range.offset() : 0;
     windows.add(window);
@@ -184,13 +211,16 @@ final class PageSearch {
     return maxRowCount <= range.offset();
   }
 
-  private CompletableFuture<Optional<RowBatch>> fetchPage(int skipCount) {
-    var merge =
-        new WindowMerge(
+  private WindowMerge createPageMerge(int skipCount) {
+    return new WindowMerge(
             windows,
             statements.getRowComparator(),
             this::readRows,
             new Goal(skipCount, skipCount + (int) range.limit(), outputColumnCount));
+  }
+
+  private CompletableFuture<Optional<RowBatch>> fetchPage(int skipCount) {
+    WindowMerge merge = createPageMerge(skipCount);
     return merge
         .mergeWindows(1)
         .thenCompose(

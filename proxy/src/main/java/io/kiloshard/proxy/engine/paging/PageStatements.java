@@ -33,6 +33,8 @@ final class PageStatements {
   /** Keyed by rounded limits, of which there are fewer than 128. */
   private final Map<Long, ShardStatement> limitedStatements = new ConcurrentHashMap<>();
 
+  private final PositionEstimator positionEstimator = new PositionEstimator();
+
   private volatile @Nullable ShardStatement offsetStatement;
   private volatile @Nullable ShardStatement sampleStatement;
 
@@ -56,6 +58,10 @@ final class PageStatements {
 
   PageCalls getPageCalls() {
     return pageCalls;
+  }
+
+  PositionEstimator getPositionEstimator() {
+    return positionEstimator;
   }
 
   RowComparator getRowComparator() {

@@ -16,6 +16,9 @@ final class Window {
   /** The fraction of the next merged rows that is expected from one shard of this window. */
   double share;
 
+  /** The number of shards that are assumed to skip {@link #position} rows each. */
+  int shardCount = 1;
+
   int requestedCount;
   RowBatch rows = RowBatch.EMPTY;
 

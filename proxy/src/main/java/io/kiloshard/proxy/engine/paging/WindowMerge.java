@@ -28,7 +28,7 @@ final class WindowMerge {
     PROVEN,
     /** A window starts after the first output row, so a skipped row may belong to the output. */
     POSITION_TOO_HIGH,
-    /** A window's buckets now have several owners. Its parts start again from position 0. */
+    /** A window has another number of owners now. Its parts start again from position 0. */
     SPLIT,
     /** A window does not fit in one reply. */
     TOO_LARGE
@@ -70,6 +70,11 @@ final class WindowMerge {
     for (Window window : windows) {
       window.requestedCount = FetchSizes.estimateFetchCount(goal.rowCount(), window.share, stride);
     }
+    return mergeRequestedRows();
+  }
+
+  /** Begins with the limits that the windows have. */
+  CompletableFuture<Outcome> mergeRequestedRows() {
     return fetchAndMerge(List.copyOf(windows));
   }
 
@@ -99,7 +104,7 @@ final class WindowMerge {
   }
 
   private CompletableFuture<Void> replaceWindow(Window window, List<ShardResult> replies) {
-    boolean isSplit = replies.size() > 1 && window.position > 0;
+    boolean isSplit = replies.size() != window.shardCount && window.position > 0;
     if (isSplit && fetchOutcome == Outcome.PROVEN) {
       fetchOutcome = Outcome.SPLIT;
     }

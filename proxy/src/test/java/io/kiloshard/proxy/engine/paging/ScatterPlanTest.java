@@ -2,6 +2,7 @@ package io.kiloshard.proxy.engine.paging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -103,6 +104,30 @@ class ScatterPlanTest {
     assertThat(shards.statementCount).isLessThan(5 * 64);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5,3000", "8,600", "8,5000", "64,4000"})
+  void readsAModerateOffsetInOneRound(int shardCount, int offset) {
+    FakeShards shards = createShards(new Random(3), shardCount, 20_000, Placement.UNIFORM, 1);
+
+    assertThat(readPage(shards, offset, 20, false))
+        .isEqualTo(shards.getSortedKeys(BucketSet.ALL).subList(offset, offset + 20));
+    assertThat(shards.statementCount).isEqualTo(shardCount);
+    assertThat(shards.sentRowCount).isLessThan(Math.round(7 * Math.sqrt(offset * shardCount)));
+  }
+
+  @Test
+  void samplesSkewedRowsAtOnceAfterAWrongEstimate() {
+    FakeShards shards = createShards(new Random(3), 8, 20_000, Placement.SKEWED, 1);
+    ScatterPlan plan = createPlan(false);
+    List<Long> expected = shards.getSortedKeys(BucketSet.ALL).subList(5_000, 5_020);
+
+    assertThat(readPage(plan, shards, 5_000, 20)).isEqualTo(expected);
+    int firstCount = shards.statementCount;
+    shards.statementCount = 0;
+    assertThat(readPage(plan, shards, 5_000, 20)).isEqualTo(expected);
+    assertThat(shards.statementCount).isLessThanOrEqualTo(firstCount - 8);
+  }
+
   private static FakeShards createShards(
       Random random, int shardCount, int rowCount, Placement placement, int rowsPerKey) {
     var shards = new FakeShards(shardCount);
@@ -118,17 +143,16 @@ class ScatterPlanTest {
     return shards;
   }
 
-  private static List<Long> readPage(FakeShards shards, long offset, long limit, boolean withTies) {
+  private static ScatterPlan createPlan(boolean withTies) {
     var query = ShardStatement.of(ShardStatement.Access.READ, "SELECT k, k FROM t");
-    var plan =
-        new ScatterPlan(
-            query,
-            1,
-            List.of(new SortKey(1, TypeOids.INT8, false, false)),
-            withTies,
-            "",
-            null,
-            null);
+    return new ScatterPlan(query, 1, List.of(new SortKey(1, TypeOids.INT8, false, false)), withTies, "", null, null);
+  }
+
+  private static List<Long> readPage(FakeShards shards, long offset, long limit, boolean withTies) {
+    return readPage(createPlan(withTies), shards, offset, limit);
+  }
+
+  private static List<Long> readPage(ScatterPlan plan, FakeShards shards, long offset, long limit) {
     Result result =
         plan.execute(shards, BucketSet.ALL, Parameters.EMPTY, offset, limit)
             .thenCompose(first -> Results.collectRows(first, Integer.MAX_VALUE))
