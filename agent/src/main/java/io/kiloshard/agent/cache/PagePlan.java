@@ -17,6 +17,11 @@ import java.util.stream.IntStream;
 final class PagePlan {
   private record Variant(ShardStatement statement, int limit) {}
 
+  /** Read-ahead needs one request that finds its listing for this many new listings. */
+  private static final int CREDIT_PER_HIT = 3;
+
+  private static final int MAX_READ_AHEAD_CREDIT = 16;
+
   private final List<SortKey> sortKeys;
 
   /** Indexed by the number of leading sort keys that are compared. */
@@ -24,6 +29,8 @@ final class PagePlan {
 
   /** Bounded, because limits are rounded. */
   private final Map<Variant, ShardStatement> limitedStatements = new HashMap<>();
+
+  private int readAheadCredit = MAX_READ_AHEAD_CREDIT;
 
   PagePlan(List<SortKey> sortKeys) {
     this.sortKeys = sortKeys;
@@ -35,6 +42,17 @@ final class PagePlan {
 
   RowComparator getComparator() {
     return comparators.getLast();
+  }
+
+  void recordLookup(boolean hasListing) {
+    readAheadCredit =
+        Math.clamp(
+            readAheadCredit + (hasListing ? CREDIT_PER_HIT : -1L), -MAX_READ_AHEAD_CREDIT, MAX_READ_AHEAD_CREDIT);
+  }
+
+  /** Tests whether the query's arguments repeat, so that further rows of a new listing get read. */
+  boolean hasRepeatedArguments() {
+    return readAheadCredit > 0;
   }
 
   ShardStatement limitStatement(ShardStatement statement, int limit) {

@@ -257,6 +257,7 @@ final class PageRead {
     boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
     if (found != null && snapshot != null && isCovered && isCurrent(found)) {
       recordRead(found);
+      plan.recordLookup(/* hasListing= */ true);
       queries.recordCommitStart(snapshot.commitStartNanos());
       return slicePage(snapshot.rows(), start);
     }
@@ -300,6 +301,7 @@ final class PageRead {
           });
     }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
+    plan.recordLookup(found != null);
     awaitedListing = listing;
     BitSet staleIndexes =
         queries.findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
@@ -345,7 +347,9 @@ final class PageRead {
   /** Replaces all rows of a listing, for a page that ends at {@code end}. */
   private CompletableFuture<SortedRows> readAllShards(Listing listing, int end) {
     int neededCount =
-        Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
+        listing.getSnapshot() == null && !plan.hasRepeatedArguments()
+            ? Math.min(end, MAX_READ_ROW_COUNT)
+            : Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
     listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
     int readCount =
         Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), computeDeepRowCount(listing));
