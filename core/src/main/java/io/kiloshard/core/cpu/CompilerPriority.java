@@ -21,7 +21,7 @@ public final class CompilerPriority {
 
   /** Does nothing on a host that has CPUs to spare for compilers, or outside Linux. */
   public static void lowerOnSmallHost() throws IOException {
-    if (!Files.isDirectory(THREADS) || LoopPinner.isHostSuitable()) {
+    if (!Files.isDirectory(THREADS) || LoopPinner.isHostLarge()) {
       return;
     }
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {

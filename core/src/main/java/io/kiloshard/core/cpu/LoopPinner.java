@@ -21,7 +21,9 @@ public final class LoopPinner {
   public static final int CPU_COUNT = Runtime.getRuntime().availableProcessors();
 
   /** With fewer, the unused part of a loop's CPU is too large a share of the host. */
-  private static final int MIN_CPU_COUNT = 8;
+  private static final int MIN_CPU_COUNT = 4;
+
+  private static final int MIN_LARGE_HOST_CPU_COUNT = 8;
 
   private static final long SAMPLE_INTERVAL_MILLIS = 500;
   private static final double BUSY_RUN_SHARE = 0.2;
@@ -45,6 +47,11 @@ public final class LoopPinner {
     return Epoll.isAvailable()
         && CPU_COUNT >= MIN_CPU_COUNT
         && CPU_COUNT == CpuAffinity.getProcessCpus().cardinality();
+  }
+
+  /** Tests whether the host also has CPUs to spare, for compilers and for polling. */
+  public static boolean isHostLarge() {
+    return isHostSuitable() && CPU_COUNT >= MIN_LARGE_HOST_CPU_COUNT;
   }
 
   /** Returns a pinner that never pins unless {@code isEnabled} and the host is suitable. */

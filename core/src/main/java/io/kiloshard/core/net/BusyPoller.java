@@ -51,7 +51,7 @@ public final class BusyPoller implements SelectStrategy {
   /** Lets {@code loop} poll, unless the host has no CPU to spare for that. */
   public static void install(EventExecutor loop, ClusterConfig config) {
     long timeoutNanos = TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BUSY_POLL_MICROS));
-    if (LoopPinner.isHostSuitable()) {
+    if (LoopPinner.isHostLarge()) {
       loop.execute(() -> CURRENT.set(new BusyPoller(timeoutNanos, System::nanoTime)));
     }
   }
