@@ -73,6 +73,21 @@ class PageServiceTest {
   }
 
   @Example
+  void newListingHasNoReadAheadWhileArgumentsDoNotRepeat() {
+    // A cache of this size evicts each listing at once.
+    var simulation = new PageSimulation(new Random(1), 4, 1, 3_000);
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    int readAheadLimit = simulation.maxQueryLimit;
+    for (int count = 0; count < 20; count++) {
+      simulation.maxQueryLimit = 0;
+      simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    }
+
+    assertThat(simulation.maxQueryLimit).isLessThanOrEqualTo(readAheadLimit * 2 / 3);
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
   void queriesABucketThatHasReturnedFromAnotherAgent() {
     var simulation = new PageSimulation(new Random(1), 2, 4, 1 << 20, 300);
     simulation.listedBuckets = simulation.moves.findFirstAgentBuckets();
