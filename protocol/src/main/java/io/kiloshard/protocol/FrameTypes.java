@@ -14,7 +14,12 @@ public final class FrameTypes {
   /** As {@link #PROXY_REQUEST}, but it uses no dictionary, because it can be overtaken. */
   public static final byte LARGE_REQUEST = 31;
 
+  /**
+   * A subscriber's shard request. Its reply begins with the newest int64 timestamp that it reveals.
+   */
   public static final byte REQUEST = 32;
+
+  /** A subscriber's request for changes. Its reply begins like that of {@link #REQUEST}. */
   public static final byte POLL = 33;
 
   /** A one-way {@link ChangeCodec.Watch}. */
@@ -22,6 +27,15 @@ public final class FrameTypes {
 
   /** An empty one-way message with which a subscriber returns its leases. */
   public static final byte UNSUBSCRIBE = 35;
+
+  /** A one-way message with which a subscriber names its witnesses. See {@link WitnessCodec}. */
+  public static final byte BEGIN_TERM = 36;
+
+  /** A subscriber's request to a witness. */
+  public static final byte CONFIRM_TERM = 37;
+
+  /** A publisher's request to a witness. */
+  public static final byte REVOKE_LEASES = 38;
 
   private FrameTypes() {}
 }
