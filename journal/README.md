@@ -10,6 +10,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [isolation](isolation.md) | Fences, validation by age, and cuts on logical clocks. Retained snapshots fail at the user's commit rate |
 | [cluster-clock](cluster-clock.md) | Intervals from a quorum of ID servers, which store nothing. One wait rule covers nodes with and without a clock |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
+| [busy-listing-cuts](busy-listing-cuts.md) | A page that waits for commits is copied first, so that later ones stay out of it |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
 | [commit-protocol](commit-protocol.md) | The decision is stored on a participant, and the proxy stores nothing |
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
@@ -23,6 +24,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
 | [standby-rebuild](standby-rebuild.md) | The launcher spools WAL on the standby, and replays it offline until the slot suffices |
 | [stale-disk-detection](stale-disk-detection.md) | Commit counters, remembered by proxies, agents, ZooKeeper and partner shards |
+| [commit-log](commit-log.md) | One flush records the commits of all shards of an agent |
 | [metadata-start-gate](metadata-start-gate.md) | A ZooKeeper member votes only after it has caught up |
 | [internal-calls](internal-calls.md) | No secret passes through a client's backend |
 | [history-checker](history-checker.md) | `bench verify`, what it found, and what it misses |

@@ -416,7 +416,9 @@ class ShardRestartTest extends AgentFixture {
           insertItem(2);
           agent.stopAgent();
           // Only the counter remains as a witness, without the transaction IDs.
-          Files.delete(agent.getConfig().getNodeDirectory("agent-0").resolve("last-commits-0"));
+          Path directory = agent.getConfig().getNodeDirectory("agent-0");
+          Files.deleteIfExists(directory.resolve("commit-log-0"));
+          Files.delete(directory.resolve("commit-log-1"));
         });
     startAgentAndReconnect();
 
