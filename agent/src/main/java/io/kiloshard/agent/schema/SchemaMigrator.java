@@ -1,5 +1,6 @@
 package io.kiloshard.agent.schema;
 
+import static java.util.Objects.requireNonNull;
 import io.kiloshard.agent.runtime.Queries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -62,17 +63,13 @@ public final class SchemaMigrator {
   }
 
   private static List<String> readScripts(int firstVersion) {
-    Path location =
-        Path.of(
-            URI.create(
-                SchemaMigrator.class
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toString()));
+    // A class from an AOT cache has no code source if the jars were moved after the training.
+    URI location =
+        URI.create(requireNonNull(SchemaMigrator.class.getResource("/schema/v1")).toString());
+    String jarLocation = location.getRawSchemeSpecificPart().replaceFirst("!/schema/v1$", "");
     try (FileSystem jar =
-        Files.isDirectory(location) ? null : FileSystems.newFileSystem(location)) {
-      Path root = (jar == null ? location : jar.getPath("/")).resolve("schema");
+        location.getScheme().equals("jar") ? FileSystems.newFileSystem(Path.of(URI.create(jarLocation))) : null) {
+      Path root = jar == null ? Path.of(location).resolveSibling("") : jar.getPath("/schema");
       var scripts = new ArrayList<String>();
       for (int version = firstVersion; version <= VERSION; version++) {
         scripts.addAll(readDirectory(root.resolve("v" + version)));
