@@ -15,6 +15,11 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>${project.parent.basedir}/bin/train-aot-cache</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -24,6 +29,7 @@
         <include>README.md</include>
         <include>LICENSE</include>
         <include>CHANGELOG.md</include>
+        <include>bin/lib/jars.sh</include>
         <include>bin/lib/toolchain.sh</include>
         <include>bin/lib/jvm/*</include>
         <include>deploy/**</include>

@@ -3,6 +3,8 @@ package io.kiloshard.cli.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
+import java.nio.file.Files;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import java.io.IOException;
@@ -30,6 +32,11 @@ public final class JavaLauncher {
   public static ProcessBuilder prepareNodeProcess(
       Path configFile, ClusterConfig config, NodeConfig node) {
     List<String> options = new ArrayList<>(getRoleOptions(config, node));
+    Path aotCache = findJarDirectory().resolve(node.role() + ".aot");
+    if (Files.isReadable(aotCache)) {
+      // A JVM ignores a cache of another JDK, other jars or other options, and logs the reason.
+      options.add("-XX:AOTCache=" + aotCache);
+    }
     WHITESPACE
         .splitAsStream(
             System.getenv().getOrDefault("KILOSHARD_" + node.role().name() + "_JAVA_OPTIONS", ""))
@@ -47,6 +54,12 @@ public final class JavaLauncher {
 
   public static ProcessBuilder prepareSupervisorProcess(Path configFile) {
     return prepareProcess(CONTROL_PATH_OPTIONS, "supervise", "--config", configFile.toString());
+  }
+
+  /** Returns the directory in which bin/train-aot-cache stores its files. */
+  private static Path findJarDirectory() {
+    String firstEntry = System.getProperty("java.class.path").split(File.pathSeparator, 2)[0];
+    return Path.of(firstEntry).toAbsolutePath().resolveSibling("");
   }
 
   private static List<String> getRoleOptions(ClusterConfig config, NodeConfig node) {
