@@ -65,8 +65,8 @@ public final class SchemaMigrator {
   private static List<String> readScripts(int firstVersion) {
     // A class from an AOT cache has no code source if the jars were moved after the training.
     URI location =
-        URI.create(requireNonNull(SchemaMigrator.class.getResource("/schema/v1")).toString());
-    String jarLocation = location.getRawSchemeSpecificPart().replaceFirst("!/schema/v1$", "");
+        URI.create(requireNonNull(SchemaMigrator.class.getResource("/schema/functions")).toString());
+    String jarLocation = location.getRawSchemeSpecificPart().replaceFirst("!/schema/functions$", "");
     try (FileSystem jar =
         location.getScheme().equals("jar") ? FileSystems.newFileSystem(Path.of(URI.create(jarLocation))) : null) {
       Path root = jar == null ? Path.of(location).resolveSibling("") : jar.getPath("/schema");
