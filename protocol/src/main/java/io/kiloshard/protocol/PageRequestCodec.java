@@ -4,8 +4,8 @@ import static io.kiloshard.protocol.ValueCodec.ifPresent;
 import static io.kiloshard.protocol.ValueCodec.mapList;
 import static io.kiloshard.protocol.WireDictionary.internValue;
 
-import io.kiloshard.core.clock.TimeInterval;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
@@ -58,7 +58,8 @@ final class PageRequestCodec {
         .setCatalogVersion(request.catalogVersion())
         .setQueryId(request.queryId())
         .setHoldBudgetMillis(request.holdBudgetMillis())
-.setEarliestStartTime(request.startTime().earliest()).setLatestStartTime(request.startTime().latest())
+        .setEarliestStartTime(request.startTime().earliest())
+        .setLatestStartTime(request.startTime().latest())
         .build();
   }
 
@@ -83,7 +84,8 @@ final class PageRequestCodec {
         request.getCatalogVersion(),
         request.getQueryId(),
         request.getHoldBudgetMillis(),
-        commitCounters, new TimeInterval(request.getEarliestStartTime(), request.getLatestStartTime()));
+        commitCounters,
+        new TimeInterval(request.getEarliestStartTime(), request.getLatestStartTime()));
   }
 
   private static Requests.ReadPage.Lookup encodeLookup(PageCall.Lookup lookup) {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of one page of a current listing, for a request that waits for pending writes. The listing
- * meanwhile gets commits that began after the request, and a page with one of those is rejected. The
- * copy gets only the writes of a shard on which an awaited write is still pending. See
+ * meanwhile gets commits that began after the request, and a page with one of those is rejected.
+ * The copy gets only the writes of a shard on which an awaited write is still pending. See
  * journal/busy-listing-cuts.md. Confined to the event loop.
  */
 final class FrozenPage {

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import java.util.ArrayList;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
@@ -13,6 +12,7 @@ import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.RowComparator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -211,8 +211,7 @@ final class Listing {
   }
 
   /** Keeps {@code row} as the change between the two versions, and returns the added bytes. */
-  long addChange(
-      int bucket, long oldVersion, long newVersion, byte[] row, long commitStartNanos) {
+  long addChange(int bucket, long oldVersion, long newVersion, byte[] row, long commitStartNanos) {
     long oldBytes = ownBytes;
     changes.add(new Change(bucket, oldVersion, newVersion, row, commitStartNanos));
     ownBytes += CHANGE_OVERHEAD_BYTES + row.length;

@@ -47,7 +47,9 @@ final class PagePlan {
   void recordLookup(boolean hasListing) {
     readAheadCredit =
         Math.clamp(
-            readAheadCredit + (hasListing ? CREDIT_PER_HIT : -1L), -MAX_READ_AHEAD_CREDIT, MAX_READ_AHEAD_CREDIT);
+            readAheadCredit + (hasListing ? CREDIT_PER_HIT : -1L),
+            -MAX_READ_AHEAD_CREDIT,
+            MAX_READ_AHEAD_CREDIT);
   }
 
   /** Tests whether the query's arguments repeat, so that further rows of a new listing get read. */

@@ -1,9 +1,9 @@
 package io.kiloshard.agent.cache;
 
-import java.util.ArrayList;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch.PendingWrite;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,10 +71,11 @@ final class PendingWrites {
       }
       CompletableFuture<Void> waiters = endOrTimeout;
       if (waiters != null) {
-        loop.execute(() -> {
-hasResumedWaiters = true;
-waiters.complete(null);
-});
+        loop.execute(
+            () -> {
+              hasResumedWaiters = true;
+              waiters.complete(null);
+            });
       }
     }
 

@@ -123,7 +123,9 @@ final class CommitLog implements AutoCloseable {
   private void applyEntry(Entry entry) {
     commitsByShardId.put(
         entry.shardId(),
-        entry.isIncrement() ? getCommits(entry.shardId()).append(entry.commits()) : entry.commits());
+        entry.isIncrement()
+            ? getCommits(entry.shardId()).append(entry.commits())
+            : entry.commits());
   }
 
   private void writePendingEntries() {

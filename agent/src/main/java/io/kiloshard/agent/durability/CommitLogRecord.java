@@ -42,7 +42,8 @@ record CommitLogRecord(long sequenceNumber, List<Entry> entries) {
         long sequenceNumber = buffer.position(LENGTH_OFFSET + Integer.BYTES).getLong();
         var entries = new ArrayList<Entry>();
         while (buffer.hasRemaining()) {
-          entries.add(new Entry(buffer.getInt(), buffer.get() != 0, RecordedCommits.decode(buffer)));
+          entries.add(
+              new Entry(buffer.getInt(), buffer.get() != 0, RecordedCommits.decode(buffer)));
         }
         records.add(new CommitLogRecord(sequenceNumber, entries));
       }

@@ -33,7 +33,8 @@ public final class CommitRecorder {
     if (history.getVersion() != lastWriteVersion) {
       int shardId = runtime.getShardId();
       RecentCommits recentCommits = history.getRecentCommits();
-      var commits = new RecordedCommits(history.getValue(), recentCommits.listXids(recordedXidCount));
+      var commits =
+          new RecordedCommits(history.getValue(), recentCommits.listXids(recordedXidCount));
       lastWrite =
           log.appendEntry(new Entry(shardId, lastWriteVersion != NO_VERSION, commits))
               .thenCompose(_ -> metadataSaves.requireRecentCounter(shardId))

@@ -56,7 +56,9 @@ final class RecentCommits {
     return xidCount;
   }
 
-  /** Returns the retained transaction IDs after the epoch's first {@code skippedCount}, in order. */
+  /**
+   * Returns the retained transaction IDs after the epoch's first {@code skippedCount}, in order.
+   */
   synchronized long[] listXids(long skippedCount) {
     long firstIndex = Math.max(skippedCount, xidCount - CAPACITY);
     var result = new long[(int) (xidCount - firstIndex)];

@@ -29,7 +29,8 @@ record RecordedCommits(long counter, long[] xids) {
   /** Returns the counter of {@code later}, with the last transaction IDs of both. */
   RecordedCommits append(RecordedCommits later) {
     int keptCount = Math.min(xids.length, RecentCommits.CAPACITY - later.xids.length);
-    long[] merged = Arrays.copyOfRange(xids, xids.length - keptCount, xids.length + later.xids.length);
+    long[] merged =
+        Arrays.copyOfRange(xids, xids.length - keptCount, xids.length + later.xids.length);
     System.arraycopy(later.xids, 0, merged, keptCount, later.xids.length);
     return new RecordedCommits(later.counter, merged);
   }

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.schema;
 
 import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.agent.runtime.Queries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,10 +66,14 @@ public final class SchemaMigrator {
   private static List<String> readScripts(int firstVersion) {
     // A class from an AOT cache has no code source if the jars were moved after the training.
     URI location =
-        URI.create(requireNonNull(SchemaMigrator.class.getResource("/schema/functions")).toString());
-    String jarLocation = location.getRawSchemeSpecificPart().replaceFirst("!/schema/functions$", "");
+        URI.create(
+            requireNonNull(SchemaMigrator.class.getResource("/schema/functions")).toString());
+    String jarLocation =
+        location.getRawSchemeSpecificPart().replaceFirst("!/schema/functions$", "");
     try (FileSystem jar =
-        location.getScheme().equals("jar") ? FileSystems.newFileSystem(Path.of(URI.create(jarLocation))) : null) {
+        location.getScheme().equals("jar")
+            ? FileSystems.newFileSystem(Path.of(URI.create(jarLocation)))
+            : null) {
       Path root = jar == null ? Path.of(location).resolveSibling("") : jar.getPath("/schema");
       var scripts = new ArrayList<String>();
       for (int version = firstVersion; version <= VERSION; version++) {

@@ -166,9 +166,19 @@ class BusyListingTest {
   }
 
   private void startPage(TimeInterval startTime, int rowCount) {
-    ShardRequest.ReadPage page = simulation.createPageRequest(0, PageSimulation.NO_CURSOR, rowCount);
+    ShardRequest.ReadPage page =
+        simulation.createPageRequest(0, PageSimulation.NO_CURSOR, rowCount);
     simulation.readPage(
-        new ShardRequest.ReadPage(page.group(), page.call(), rowCount, page.settings(), page.catalogVersion(), 0, 0, page.commitCounters(), startTime),
+        new ShardRequest.ReadPage(
+            page.group(),
+            page.call(),
+            rowCount,
+            page.settings(),
+            page.catalogVersion(),
+            0,
+            0,
+            page.commitCounters(),
+            startTime),
         reply -> pages.add((ShardReply.Page) reply));
     simulation.runAllEvents();
   }
@@ -178,7 +188,8 @@ class BusyListingTest {
   }
 
   private void assertOrderedPage(long... expectedValues) {
-    assertThat(listValues().stream().mapToLong(Long::longValue).toArray()).isEqualTo(expectedValues);
+    assertThat(listValues().stream().mapToLong(Long::longValue).toArray())
+        .isEqualTo(expectedValues);
     assertThat(pages.getFirst().commitAgeNanos()).isEqualTo(ShardReply.NO_COMMIT);
     assertThat(simulation.queryCount).isZero();
   }

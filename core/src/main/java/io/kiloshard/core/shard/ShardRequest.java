@@ -129,8 +129,25 @@ public sealed interface ShardRequest {
       TimeInterval startTime)
       implements ShardRequest {
     /** Creates a request without a start time, which only a page of several groups needs. */
-    public ReadPage(ShardGroup group, PageCall call, int rowCount, SessionSettings settings, long catalogVersion, long queryId, int holdBudgetMillis, long[] commitCounters) {
-      this(group, call, rowCount, settings, catalogVersion, queryId, holdBudgetMillis, commitCounters, TimeInterval.UNKNOWN);
+    public ReadPage(
+        ShardGroup group,
+        PageCall call,
+        int rowCount,
+        SessionSettings settings,
+        long catalogVersion,
+        long queryId,
+        int holdBudgetMillis,
+        long[] commitCounters) {
+      this(
+          group,
+          call,
+          rowCount,
+          settings,
+          catalogVersion,
+          queryId,
+          holdBudgetMillis,
+          commitCounters,
+          TimeInterval.UNKNOWN);
     }
 
     @Override

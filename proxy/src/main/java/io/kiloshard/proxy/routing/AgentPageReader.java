@@ -167,7 +167,8 @@ public final class AgentPageReader {
     return Futures.mapConcurrently(
         isShared ? List.of(routing.getAllShards()) : routing.assignToAgents(buckets),
         group -> {
-          ShardRequest.ReadPage page = dispatcher.createPageRequest(group, call, rowCount, startTime);
+          ShardRequest.ReadPage page =
+              dispatcher.createPageRequest(group, call, rowCount, startTime);
           ShardRequest request =
               isShared ? new ShardRequest.ReadSharedPage(findCachingShard(routing), page) : page;
           return dispatcher

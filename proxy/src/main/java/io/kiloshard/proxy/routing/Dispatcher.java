@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -270,7 +270,8 @@ final class Dispatcher {
         });
   }
 
-  ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount, TimeInterval startTime) {
+  ShardRequest.ReadPage createPageRequest(
+      ShardGroup group, PageCall call, int rowCount, TimeInterval startTime) {
     List<Assignment> shards = group.getAssignments();
     long[] commitCounters = new long[shards.size()];
     for (int index = 0; index < commitCounters.length; index++) {
@@ -285,7 +286,8 @@ final class Dispatcher {
         getRequestVersion(group.getBuckets()),
         statement.queryId,
         retryState.getHoldBudgetMillis(),
-        commitCounters, startTime);
+        commitCounters,
+        startTime);
   }
 
   /** A redirect updates the routing. Outages are left to the requests for single shards. */

@@ -18,10 +18,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Finds one page of a sorted scatter by distributed rank search.
  *
- * <p>An estimate, or else sampling steps, put each shard's position at a row just before the offset.
- * They only yield hints: the last step reads one window per shard and proves from those rows alone that the page is
- * exact. No snapshot is held between steps, so concurrent writes and moves can cost another step,
- * but cannot change the answer. See journal/offset-paging.md.
+ * <p>An estimate, or else sampling steps, put each shard's position at a row just before the
+ * offset. They only yield hints: the last step reads one window per shard and proves from those
+ * rows alone that the page is exact. No snapshot is held between steps, so concurrent writes and
+ * moves can cost another step, but cannot change the answer. See journal/offset-paging.md.
  */
 final class PageSearch {
   /** Each sampling step divides the distance to the offset by this number, or more. */
@@ -213,10 +213,10 @@ final class PageSearch {
 
   private WindowMerge createPageMerge(int skipCount) {
     return new WindowMerge(
-            windows,
-            statements.getRowComparator(),
-            this::readRows,
-            new Goal(skipCount, skipCount + (int) range.limit(), outputColumnCount));
+        windows,
+        statements.getRowComparator(),
+        this::readRows,
+        new Goal(skipCount, skipCount + (int) range.limit(), outputColumnCount));
   }
 
   private CompletableFuture<Optional<RowBatch>> fetchPage(int skipCount) {

@@ -2,7 +2,6 @@ package io.kiloshard.proxy.engine.paging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -17,6 +16,7 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -145,7 +145,8 @@ class ScatterPlanTest {
 
   private static ScatterPlan createPlan(boolean withTies) {
     var query = ShardStatement.of(ShardStatement.Access.READ, "SELECT k, k FROM t");
-    return new ScatterPlan(query, 1, List.of(new SortKey(1, TypeOids.INT8, false, false)), withTies, "", null, null);
+    return new ScatterPlan(
+        query, 1, List.of(new SortKey(1, TypeOids.INT8, false, false)), withTies, "", null, null);
   }
 
   private static List<Long> readPage(FakeShards shards, long offset, long limit, boolean withTies) {
