@@ -3,7 +3,8 @@ package io.kiloshard.agent.durability;
 import io.kiloshard.core.json.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
+import java.util.List;
+import java.util.stream.Stream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -23,26 +24,23 @@ final class ShardRecordFiles {
   /** Returns the newest intact slot of each file in {@code directory}, by shard ID. */
   static Map<Integer, RecordedCommits> readFiles(Path directory) throws IOException {
     var commitsByShardId = new HashMap<Integer, RecordedCommits>();
-    try (DirectoryStream<Path> files = listFiles(directory)) {
-      for (Path file : files) {
+for (Path file : listFiles(directory)) {
         String shardId = file.getFileName().toString().substring(NAME_PREFIX.length());
         commitsByShardId.put(Integer.valueOf(shardId), readFile(file));
-      }
-    }
+}
     return commitsByShardId;
   }
 
   static void deleteFiles(Path directory) throws IOException {
-    try (DirectoryStream<Path> files = listFiles(directory)) {
-      for (Path file : files) {
+for (Path file : listFiles(directory)) {
         Files.delete(file);
-      }
-    }
+}
   }
 
-  private static DirectoryStream<Path> listFiles(Path directory) throws IOException {
-    return Files.newDirectoryStream(
-        directory, file -> file.getFileName().toString().matches(NAME_PREFIX + "\\d+"));
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toFile().getName().matches(NAME_PREFIX + "\\d+")).toList();
+    }
   }
 
   private static RecordedCommits readFile(Path file) throws IOException {
