@@ -3,12 +3,12 @@ package io.kiloshard.agent.durability;
 import io.kiloshard.core.json.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.stream.Stream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Version 1 of the {@link CommitLog}: a file for each shard, with two slots of a checksum, the
@@ -24,17 +24,17 @@ final class ShardRecordFiles {
   /** Returns the newest intact slot of each file in {@code directory}, by shard ID. */
   static Map<Integer, RecordedCommits> readFiles(Path directory) throws IOException {
     var commitsByShardId = new HashMap<Integer, RecordedCommits>();
-for (Path file : listFiles(directory)) {
-        String shardId = file.getFileName().toString().substring(NAME_PREFIX.length());
-        commitsByShardId.put(Integer.valueOf(shardId), readFile(file));
-}
+    for (Path file : listFiles(directory)) {
+      String shardId = file.getFileName().toString().substring(NAME_PREFIX.length());
+      commitsByShardId.put(Integer.valueOf(shardId), readFile(file));
+    }
     return commitsByShardId;
   }
 
   static void deleteFiles(Path directory) throws IOException {
-for (Path file : listFiles(directory)) {
-        Files.delete(file);
-}
+    for (Path file : listFiles(directory)) {
+      Files.delete(file);
+    }
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {
