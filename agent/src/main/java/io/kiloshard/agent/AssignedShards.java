@@ -2,7 +2,7 @@ package io.kiloshard.agent;
 
 import io.kiloshard.agent.move.OwnershipStore;
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.schema.ShardRoles;

@@ -1,7 +1,7 @@
 package io.kiloshard.agent;
 
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.AccessLevel;

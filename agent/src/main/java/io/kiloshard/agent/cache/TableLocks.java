@@ -1,6 +1,6 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;

@@ -1,6 +1,6 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.shard.PreparedName;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,7 +1,7 @@
 package io.kiloshard.agent.replication;
 
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.core.concurrent.Environment;

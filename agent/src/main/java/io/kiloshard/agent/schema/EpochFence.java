@@ -1,7 +1,7 @@
 package io.kiloshard.agent.schema;
 
 import io.kiloshard.agent.durability.CommitCounter;
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;

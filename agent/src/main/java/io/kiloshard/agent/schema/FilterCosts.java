@@ -1,6 +1,6 @@
 package io.kiloshard.agent.schema;
 
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 

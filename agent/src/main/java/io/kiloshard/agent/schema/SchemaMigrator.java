@@ -2,7 +2,7 @@ package io.kiloshard.agent.schema;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

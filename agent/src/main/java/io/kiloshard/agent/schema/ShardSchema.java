@@ -1,7 +1,7 @@
 package io.kiloshard.agent.schema;
 
 import io.kiloshard.agent.ownership.Ownership;
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;

@@ -3,7 +3,7 @@ package io.kiloshard.agent.move;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.MoveAttempt;
 import java.sql.Connection;

@@ -2,7 +2,7 @@ package io.kiloshard.agent.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
 import java.nio.charset.StandardCharsets;

@@ -2,7 +2,7 @@ package io.kiloshard.agent.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.core.testing.TestTables;

@@ -11,7 +11,7 @@ import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.isolation.TimestampCeiling;
-import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.schema.EpochFence;
 import io.kiloshard.agent.transaction.InheritedTransactions;
 import io.kiloshard.core.catalog.Catalog;

@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Shorthand for the JDBC calls of the control path. */
-public class Queries {
-  protected Queries() {}
+public final class Queries {
+  private Queries() {}
 
   public static void execute(Connection connection, String sql, Object... arguments)
       throws SQLException {
