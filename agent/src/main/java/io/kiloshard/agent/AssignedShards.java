@@ -2,13 +2,13 @@ package io.kiloshard.agent;
 
 import io.kiloshard.agent.move.OwnershipStore;
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;

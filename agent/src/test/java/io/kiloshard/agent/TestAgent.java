@@ -1,7 +1,6 @@
 package io.kiloshard.agent;
 
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.AccessLevel;
@@ -11,6 +10,7 @@ import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;

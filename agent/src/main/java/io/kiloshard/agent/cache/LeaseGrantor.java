@@ -1,11 +1,11 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import java.sql.Connection;
 import java.sql.SQLException;

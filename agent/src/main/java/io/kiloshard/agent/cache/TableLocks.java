@@ -1,9 +1,9 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package io.kiloshard.agent.durability;
 
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.routing.ShardInfo;

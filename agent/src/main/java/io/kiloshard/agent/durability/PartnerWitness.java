@@ -1,9 +1,9 @@
 package io.kiloshard.agent.durability;
 
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;

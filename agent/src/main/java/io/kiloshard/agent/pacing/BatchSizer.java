@@ -1,8 +1,8 @@
 package io.kiloshard.agent.pacing;
 
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

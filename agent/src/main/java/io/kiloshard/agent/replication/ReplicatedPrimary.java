@@ -1,13 +1,13 @@
 package io.kiloshard.agent.replication;
 
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;

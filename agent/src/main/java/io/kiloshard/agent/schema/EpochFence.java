@@ -1,8 +1,8 @@
 package io.kiloshard.agent.schema;
 
 import io.kiloshard.agent.durability.CommitCounter;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.kiloshard.agent.schema;
 
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.UserConfig;
+import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.kiloshard.agent.schema;
 
 import io.kiloshard.agent.ownership.Ownership;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.InitializeShard;
 import java.nio.charset.StandardCharsets;

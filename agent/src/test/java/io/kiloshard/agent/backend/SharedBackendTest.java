@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.QueryIds;

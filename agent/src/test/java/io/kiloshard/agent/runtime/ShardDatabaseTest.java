@@ -2,8 +2,8 @@ package io.kiloshard.agent.runtime;
 
 import static io.kiloshard.core.testing.Polling.waitUntil;
 
-import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.core.postgres.Queries;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
