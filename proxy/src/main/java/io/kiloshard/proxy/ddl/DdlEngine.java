@@ -225,8 +225,13 @@ public final class DdlEngine {
                 context.getGateway(),
                 settings,
                 (access, catalog) ->
-                    new SchemaChanger(access, context, catalog)
-                        .applyChange(change, replayStatements)));
+                    DroppedAttributes.rebuildIndexesAfter(
+                        new GlobalIndexBuilder(this, access.gateway(), settings),
+                        catalog,
+                        change.sql(),
+                        () ->
+                            new SchemaChanger(access, context, catalog)
+                                .applyChange(change, replayStatements))));
   }
 
   /**

@@ -145,12 +145,12 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                             sql.table().name().schema().equals(schema)
                                 && sql.index().name().equals(indexName.getLast())))
         .findFirst()
-        .map(sql -> finishStatement(rebuildIndex(sql), result))
+        .map(sql -> finishStatement(rebuildIndex(sql, /* isConcurrent= */ true), result))
         .orElseGet(() -> completedFuture(result));
   }
 
   /** Builds every global index that passes {@code filter} again. */
-  CompletableFuture<Void> rebuildIndexes(Predicate<GlobalIndex> filter) {
+  CompletableFuture<Void> rebuildIndexes(Predicate<GlobalIndex> filter, boolean isConcurrent) {
     // A rebuild also replaces the other definitions of its name.
     return Futures.runSequentially(
         GlobalIndexSql.listIndexes(getCatalog()).map(GlobalIndexSql::index).filter(filter).toList(),
@@ -158,7 +158,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
             GlobalIndexSql.listIndexes(getCatalog())
                 .filter(sql -> sql.index().entries().equals(index.entries()))
                 .findAny()
-                .<CompletableFuture<?>>map(this::rebuildIndex)
+                .<CompletableFuture<?>>map(sql -> rebuildIndex(sql, isConcurrent))
                 .orElseGet(CompletableFuture::allOf));
   }
 
@@ -182,14 +182,14 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
         SqlState.SERIALIZATION_FAILURE, "the table changed while its global index was being built");
   }
 
-  private CompletableFuture<?> rebuildIndex(GlobalIndexSql sql) {
+  private CompletableFuture<?> rebuildIndex(GlobalIndexSql sql, boolean isConcurrent) {
     return buildIndex(
         sql.table(),
         sql.table().indexes().stream()
             .filter(local -> local.name().equals(sql.index().name()))
             .findAny()
             .orElseThrow(),
-        true);
+        isConcurrent);
   }
 
   /** Replaces the global index of the same name, if there is one, once the new one is ready. */

@@ -45,7 +45,8 @@ public final class IndexService {
                   session.runAction(
                       (gateway, settings) ->
                           new GlobalIndexBuilder(new DdlEngine(), gateway, settings)
-                              .rebuildIndexes(index -> !index.hasOutbox()));
+                              .rebuildIndexes(
+                                  index -> !index.hasOutbox(), /* isConcurrent= */ true));
                   return;
                 } catch (CompletionException | SqlException e) {
                   LOG.warn(

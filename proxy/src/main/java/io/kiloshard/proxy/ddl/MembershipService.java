@@ -177,7 +177,7 @@ public final class MembershipService {
     session.runAction(
         (gateway, settings) ->
             new GlobalIndexBuilder(engine, gateway, settings)
-                .rebuildIndexes(index -> !index.isReady()));
+                .rebuildIndexes(index -> !index.isReady(), /* isConcurrent= */ true));
     return new AcceptDataLoss.RepairReply(
         session.runAction(
             (gateway, _) ->

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -285,6 +286,58 @@ class CoveringIndexTest {
     cluster.runCommand("shard", "add");
     schema.executeOnBoth("UPDATE orders SET note = 'grown' WHERE id < 200");
     assertIndexIsExact();
+  }
+
+  /** A tombstone and an entry that differed only in the attribute would have equal keys. */
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE TYPE spot AS, ALTER TYPE spot DROP ATTRIBUTE floor, DROP TYPE spot",
+    "CREATE TABLE spot, BEGIN; ALTER TABLE spot DROP floor; COMMIT, DROP TABLE spot"
+  })
+  void entriesMoveAfterTheirKeyHasLostAnAttribute(String create, String change, String drop)
+      throws SQLException {
+    List<String> otherTables = listInternalTables();
+    schema.executeOnBoth(
+        create + " (number int, floor int)",
+        "CREATE TABLE stalls (id int PRIMARY KEY, market int NOT NULL, spots spot[] NOT NULL) WITH (shard_key = 'id')",
+        "CREATE INDEX by_market ON stalls (market, spots) WITH (global = true)");
+    try {
+      String page = "SELECT * FROM stalls WHERE market = 7 ORDER BY spots, id LIMIT 30";
+      schema.executeOnBoth(
+          "INSERT INTO stalls SELECT n, 7, ARRAY[(n, 1)::spot] FROM generate_series(1, 20) n");
+      waitUntilOutboxesAreEmpty();
+      schema.executeOnBoth("UPDATE stalls SET spots[1].floor = 2");
+      waitUntilOutboxesAreEmpty();
+
+      schema.executeOnBoth(change);
+
+      waitUntilOutboxesAreEmpty();
+      // The move alone would succeed once a sweep has deleted the tombstones.
+      assertThat(
+              cluster.queryShards(
+                  "SELECT key_2 FROM %s GROUP BY key_2, key_1::text HAVING count(*) > 1"
+                      .formatted(findNewEntryTable(otherTables))))
+          .isEmpty();
+      cluster.runCommand(
+          "bucket",
+          "move",
+          Integer.toString(Buckets.hashInteger(7)),
+          "--to",
+          "shard-" + (findShardIndex(7) == 0 ? 1 : 0));
+      schema.assertSameRows(page);
+      assertThat(cluster.runCommand("index", "verify", "by_market"))
+          .contains("consistent: 20 rows, 20 entries");
+    } finally {
+      schema.executeOnBoth("DROP TABLE stalls", drop);
+    }
+  }
+
+  private void waitUntilOutboxesAreEmpty() throws SQLException {
+    for (String name : listInternalTables()) {
+      waitUntil(
+          name + " is empty",
+          () -> !name.endsWith("outbox") || cluster.queryShards("SELECT 1 FROM " + name).isEmpty());
+    }
   }
 
   private int findShardIndex(int key) {
