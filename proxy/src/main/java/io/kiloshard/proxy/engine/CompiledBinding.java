@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.pgwire.value.ColumnArrays;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.plan.Binding;
 import java.util.Arrays;
@@ -16,8 +18,9 @@ record CompiledBinding(Binding node, Operator input, @Nullable Operator combiner
   }
 
   short[] getResultFormats() {
-    return ColumnArrays.getResultFormats(node.columns());
-  }
+    return ResultColumn.listFormats(node.columns()); }
+
+ColumnArrays createArrays() { return new ColumnArrays(ResultColumn.listElementTypes(node.columns())); }
 
   /** Returns {@code parameters} with this result in {@code rows}, which becomes empty. */
   Parameters bindRows(Parameters parameters, ColumnArrays rows) {

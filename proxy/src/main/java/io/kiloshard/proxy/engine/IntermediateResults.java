@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.pgwire.value.ColumnArrays;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.shard.Parameters;
@@ -70,7 +71,7 @@ final class IntermediateResults {
   CompletableFuture<Integer> materializeRows(
       CompiledBinding binding,
       BiFunction<QueryContext, Parameters, CompletableFuture<Result>> reader) {
-    var rows = new ColumnArrays(binding.node().columns());
+    var rows = binding.createArrays();
     return reader
         .apply(getContext(), parameters.withResultFormats(binding.getResultFormats()))
         .thenCompose(

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.pgwire.value.ColumnArrays;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -115,7 +116,7 @@ record LocateRowsOperator(
   }
 
   private Parameters bindRows(Parameters parameters, RowBatch rows) {
-    var arrays = new ColumnArrays(candidates.node().columns());
+    var arrays = candidates.createArrays();
     arrays.appendRows(rows);
     return candidates.bindRows(parameters, arrays);
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.pgwire.value.ColumnArrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -152,7 +153,7 @@ record LockRowsOperator(
   }
 
   private Parameters bindCandidates(IntermediateResults results, RowBatch rows) {
-    var arrays = new ColumnArrays(candidates.node().columns());
+    var arrays = candidates.createArrays();
     arrays.appendRows(rows);
     return candidates.bindRows(results.getParameters(), arrays);
   }

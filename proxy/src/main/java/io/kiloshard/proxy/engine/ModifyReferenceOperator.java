@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.pgwire.value.ColumnArrays;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -222,7 +223,7 @@ final class ModifyReferenceOperator implements Operator {
   }
 
   private ShardCall createArrayDeleteCall(List<ResultColumn> keyColumns, List<byte[][]> rows) {
-    var arrays = new ColumnArrays(keyColumns);
+    var arrays = new ColumnArrays(ResultColumn.listElementTypes(keyColumns));
     arrays.appendRows(
         RowBatch.encodeRows(
             rows.stream()

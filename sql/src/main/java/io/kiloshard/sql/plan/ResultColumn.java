@@ -1,5 +1,7 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.core.shard.Parameters;
+import java.util.List;
 import io.kiloshard.core.catalog.TypeOids;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,5 +56,19 @@ public record ResultColumn(
 
   public int getArrayType() {
     return BINARY_ARRAY_TYPES.getOrDefault(typeOid, TEXT_ARRAY);
+  }
+
+  public static List<Integer> listElementTypes(List<ResultColumn> columns) {
+    return columns.stream().map(ResultColumn::getElementType).toList();
+  }
+
+  /** Returns the formats in which a shard must send the rows for later steps. */
+  public static short[] listFormats(List<ResultColumn> columns) {
+    short[] formats = new short[columns.size()];
+    for (int index = 0; index < formats.length; index++) {
+      formats[index] =
+          columns.get(index).isBinary() ? Parameters.BINARY_FORMAT : Parameters.TEXT_FORMAT;
+    }
+    return formats;
   }
 }
