@@ -1,6 +1,7 @@
 package io.kiloshard.agent;
 
 import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.exchange.AgentExchanges;
 import io.kiloshard.agent.index.IndexFeed;
 import io.kiloshard.agent.move.IndexBuildSweeper;
 import io.kiloshard.agent.move.ShardMoves;
@@ -113,6 +114,7 @@ public final class AgentServer implements AutoCloseable {
     shards.registerControlMethods();
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);
+    closeActions.add(AgentExchanges.install(context));
     context.addActivationHook(
         runtime -> getLoop(runtime.getEventLoop()).installShard(runtime, witness));
     ReplicatedPrimary.install(context);

@@ -37,5 +37,8 @@ public final class FrameTypes {
   /** A publisher's request to a witness. */
   public static final byte REVOKE_LEASES = 38;
 
+  /** Another agent's request for rows of an exchange. See {@link ExchangeCodec#encodeRead}. */
+  public static final byte READ_EXCHANGE = 60;
+
   private FrameTypes() {}
 }

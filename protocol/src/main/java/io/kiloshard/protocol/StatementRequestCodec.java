@@ -37,6 +37,7 @@ final class StatementRequestCodec {
     ShardCall call = execute.call();
     var builder = Requests.Execute.newBuilder();
     ifPresent(execute.transaction(), value -> builder.setTransaction(encodeParticipation(value)));
+    ifPresent(call.exchange(), value -> builder.setExchange(ExchangeCodec.encodeCall(value)));
     ifPresent(execute.readScope(), scope -> builder.setReadScope(encodeReadScope(scope)));
     ifPresent(execute.startTimes(), times -> builder.setStartTimes(encodeStartTimes(times)));
     return builder
@@ -69,7 +70,8 @@ final class StatementRequestCodec {
             execute.getRowLimit(),
             execute.getKeyHash(),
             execute.getIsWholeStatement(),
-            execute.getRepetitionCount() + 1);
+            execute.getRepetitionCount() + 1,
+            execute.hasExchange() ? ExchangeCodec.decodeCall(execute.getExchange()) : null);
     return new Execute(
         shardId,
         call,

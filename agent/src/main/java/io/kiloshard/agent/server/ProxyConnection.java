@@ -6,6 +6,7 @@ import io.kiloshard.agent.cache.PageSource;
 import io.kiloshard.agent.cache.SharedPageService;
 import io.kiloshard.agent.cache.SubscriberConnection;
 import io.kiloshard.agent.durability.CommitRecorder;
+import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
@@ -82,6 +83,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   public void handleRequest(byte type, int requestId, ByteBuf payload) {
     switch (type) {
       case FrameTypes.PROXY_REQUEST -> receiveProxyRequest(codec, requestId, payload);
+      case FrameTypes.READ_EXCHANGE -> ShardExchanges.serveRead(agent, peer, requestId, payload);
       case FrameTypes.LARGE_REQUEST ->
           receiveProxyRequest(new ShardRequestCodec(), requestId, payload);
       case FrameTypes.REQUEST ->

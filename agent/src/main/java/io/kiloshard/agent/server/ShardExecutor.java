@@ -24,6 +24,7 @@ import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.escrow.ShardEscrow;
+import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.ShardIsolation;
@@ -94,11 +95,14 @@ public final class ShardExecutor {
   private final IsolationCheck isolationCheck;
 
   private final EntryFence entryFence;
+  private final ShardExchanges exchanges;
+  private final ShardExchanges.RequestExecutor requestExecutor = this::executeRequest;
   private boolean draining;
   private long maxStartMillis = Long.MAX_VALUE;
 
   private ShardExecutor(ShardResources shard) {
     this.shard = shard;
+    exchanges = shard.runtime().getService(ShardExchanges.class);
     escrow = new ShardEscrow(shard);
     transactions = new TransactionTable(shard, escrow, this::runAutocommit);
     isolationCheck = new IsolationCheck(shard.isolation());
@@ -173,6 +177,10 @@ public final class ShardExecutor {
 
   /** Passes exactly one reply to {@code replySink}. {@code origin} identifies the connection. */
   public void handleRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
+    exchanges.handleRequest(origin, request, replySink, requestExecutor);
+  }
+
+  private void executeRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
     RequestRegistry requests = shard.requests();
     switch (request) {
       case Execute execute ->
@@ -323,6 +331,7 @@ public final class ShardExecutor {
   /** Ends the statements and open transactions of a connection that has closed. */
   void abortRequests(Object origin) {
     SqlException error = Transaction.createUnknownError();
+    exchanges.abortRequests(origin);
     transactions.abortTransactions(origin, error);
     shard.isolation().releaseCuts(origin);
     shard

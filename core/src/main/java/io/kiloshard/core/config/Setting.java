@@ -30,6 +30,10 @@ public enum Setting {
   PLAN_CACHE_SIZE(10_000, 1, 10_000_000),
   /** Most bytes of intermediate results that one query across shards may hold in a proxy. */
   INTERMEDIATE_RESULT_BYTES(16 << 20, 1 << 10, 1 << 29),
+  /** Most bytes of exchanged rows that each agent holds in memory, and so the most in one task. */
+  EXCHANGE_MEMORY_BYTES(512 << 20, 1 << 16, 1000 << 20),
+  /** Disk space of each agent for the rows that queries exchange between shards. */
+  EXCHANGE_SPILL_BYTES(64L << 30, 0, 1L << 40),
   /**
    * Share of each agent's heap that holds the first rows of sorted listings. 0 turns the cache off.
    */

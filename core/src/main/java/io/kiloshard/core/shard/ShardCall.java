@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isWholeStatement whether this is the only call that touches user tables for its client
  *     statement
  * @param executionCount above 1 only for a {@link RepeatedCalls repeated call}
+ * @param exchange null unless the call writes, reads or releases an exchange
  */
 public record ShardCall(
     ShardStatement statement,
@@ -22,11 +23,26 @@ public record ShardCall(
     int rowLimit,
     long keyHash,
     boolean isWholeStatement,
-    int executionCount) {
+    int executionCount,
+    @Nullable ExchangeCall exchange) {
   public static final long ANY_KEY = -1;
 
   /** A row limit with which a query takes its snapshot, but neither reads nor locks a row yet. */
   public static final int NO_ROWS = -1;
+
+  private static final ShardCall NO_STATEMENT = ofCatalogRead("");
+
+  public ShardCall(
+      ShardStatement statement,
+      Parameters parameters,
+      byte @Nullable [] copyData,
+      int rowLimit,
+      long keyHash,
+      boolean isWholeStatement,
+      int executionCount) {
+    this(
+        statement, parameters, copyData, rowLimit, keyHash, isWholeStatement, executionCount, null);
+  }
 
   public ShardCall(ShardStatement statement, Parameters parameters) {
     this(statement, parameters, null, 0);
@@ -39,7 +55,14 @@ public record ShardCall(
 
   public ShardCall withRouting(long newKeyHash, boolean isOnlyCall) {
     return new ShardCall(
-        statement, parameters, copyData, rowLimit, newKeyHash, isOnlyCall, executionCount);
+        statement,
+        parameters,
+        copyData,
+        rowLimit,
+        newKeyHash,
+        isOnlyCall,
+        executionCount,
+        exchange);
   }
 
   public ShardCall withEffects(Effects effects) {
@@ -48,7 +71,14 @@ public record ShardCall(
 
   public ShardCall withStatement(ShardStatement newStatement, Parameters newParameters) {
     return new ShardCall(
-        newStatement, newParameters, copyData, rowLimit, keyHash, isWholeStatement, executionCount);
+        newStatement,
+        newParameters,
+        copyData,
+        rowLimit,
+        keyHash,
+        isWholeStatement,
+        executionCount,
+        exchange);
   }
 
   /** As {@link #ofText}, for a query with {@link Effects#READS_CATALOGS}. */
@@ -84,6 +114,17 @@ public record ShardCall(
         rowCount == 0 ? NO_ROWS : Math.clamp(rowCount, 1, Integer.MAX_VALUE),
         keyHash,
         isWholeStatement,
-        executionCount);
+        executionCount,
+        exchange);
+  }
+
+  public ShardCall withExchange(ExchangeCall call) {
+    return new ShardCall(
+        statement, parameters, copyData, rowLimit, keyHash, isWholeStatement, executionCount, call);
+  }
+
+  /** Creates a call that an agent answers from its files, without a statement. */
+  public static ShardCall ofExchange(ExchangeCall call) {
+    return NO_STATEMENT.withExchange(call);
   }
 }

@@ -64,7 +64,8 @@ public final class TemporaryFile implements AutoCloseable {
     ByteBuffer data = ByteBuffer.allocate(length);
     while (data.hasRemaining()) {
       if (channel.read(data, position + data.position()) < 0) {
-        throw new EOFException("the temporary file is shorter than " + (position + length) + " bytes");
+        throw new EOFException(
+            "the temporary file is shorter than " + (position + length) + " bytes");
       }
     }
     return data.array();

@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.pgwire.value.ColumnArrays;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.pgwire.value.ColumnArrays;
 import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.ResultColumn;
 import java.util.Arrays;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +18,12 @@ record CompiledBinding(Binding node, Operator input, @Nullable Operator combiner
   }
 
   short[] getResultFormats() {
-    return ResultColumn.listFormats(node.columns()); }
+    return ResultColumn.listFormats(node.columns());
+  }
 
-ColumnArrays createArrays() { return new ColumnArrays(ResultColumn.listElementTypes(node.columns())); }
+  ColumnArrays createArrays() {
+    return new ColumnArrays(ResultColumn.listElementTypes(node.columns()));
+  }
 
   /** Returns {@code parameters} with this result in {@code rows}, which becomes empty. */
   Parameters bindRows(Parameters parameters, ColumnArrays rows) {

@@ -1,6 +1,8 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.plan.DeferredPlan;
+import io.kiloshard.sql.plan.ShardQuery;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -11,4 +13,7 @@ public interface ExplainContext {
 
   /** Runs {@code action} on the session's event loop. Returns nothing if there is no session. */
   <T> Optional<T> querySession(Function<QueryContext, CompletableFuture<T>> action);
+
+  /** Predicts the size of the query's result from a shard's statistics. */
+  long estimateBytes(ShardQuery query, Parameters parameters);
 }

@@ -48,6 +48,7 @@ record ExplainOperator(QueryEngine engine, Operator input, boolean analyzes) imp
         .thenApply(
             _ -> {
               var lines = new ArrayList<>(plan);
+              lines.addAll(statistics.getStageSummaries());
               lines.add("Shards: " + statistics.getShardCount());
               lines.add("Rows From Shards: " + statistics.getRowCount());
               lines.add("Shard Requests: " + statistics.getRequestCount());

@@ -27,12 +27,22 @@ final class IntermediateMemory {
     return new Reservation();
   }
 
+  /** The statement's intermediate results are too large for the proxy. No shard has failed. */
+  static final class LimitException extends SqlException {
+    private static final long serialVersionUID = 1;
+
+    private LimitException(SqlException error) {
+      super(error.getFields());
+    }
+  }
+
   SqlException createLimitError() {
-    return new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the rows that this statement moves between shards exceed %s (%d)"
-                .formatted(Setting.INTERMEDIATE_RESULT_BYTES, maxStatementBytes))
-        .withHint("Filter the rows further, or join and group by the shard key.");
+    return new LimitException(
+        new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the rows that this statement moves between shards exceed %s (%d)"
+                    .formatted(Setting.INTERMEDIATE_RESULT_BYTES, maxStatementBytes))
+            .withHint("Filter the rows further, or join and group by the shard key."));
   }
 
   /** One statement's share. Its owner resizes it to zero at the end, also after a failure. */

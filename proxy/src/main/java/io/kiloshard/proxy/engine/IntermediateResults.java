@@ -1,26 +1,22 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.pgwire.value.ColumnArrays;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.ColumnArrays;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.proxy.engine.exchange.ArraySettings;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The parameters of one execution, with the intermediate results that it has read so far. */
 final class IntermediateResults {
-  /** A generic plan assumes short arrays, and would join two long ones by nested loops. */
-  private static final Map<String, String> CUSTOM_PLAN =
-      Map.of("plan_cache_mode", "force_custom_plan");
-
   private static final int MAX_GENERIC_PLAN_BYTES = 16 << 10;
 
   private final QueryContext session;
@@ -56,7 +52,10 @@ final class IntermediateResults {
   QueryContext getContext() {
     ShardGateway gateway = session.getGateway();
     return SubstatementContext.createContext(
-        session, heldBytes > MAX_GENERIC_PLAN_BYTES ? gateway.withSettings(CUSTOM_PLAN) : gateway);
+        session,
+        heldBytes > MAX_GENERIC_PLAN_BYTES
+            ? gateway.withSettings(ArraySettings.selectOverrides(session.getSettings()))
+            : gateway);
   }
 
   CompletableFuture<Result> executeOperator(Operator operator) {

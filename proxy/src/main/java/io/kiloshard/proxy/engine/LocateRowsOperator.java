@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.pgwire.value.ColumnArrays;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.pgwire.value.ColumnArrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

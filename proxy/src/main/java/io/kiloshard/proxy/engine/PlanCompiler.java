@@ -9,9 +9,11 @@ import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
 import io.kiloshard.sql.plan.CheckViewsNode;
+import io.kiloshard.sql.plan.ChooseExchangeNode;
 import io.kiloshard.sql.plan.ChooseKeysetNode;
 import io.kiloshard.sql.plan.ChooseRouteNode;
 import io.kiloshard.sql.plan.DeferWritesNode;
+import io.kiloshard.sql.plan.ExchangeNode;
 import io.kiloshard.sql.plan.ExplainNode;
 import io.kiloshard.sql.plan.InsertSelectNode;
 import io.kiloshard.sql.plan.InsertValuesNode;
@@ -117,6 +119,9 @@ final class PlanCompiler {
           new LookupJoinOperator(
               compileBinding(node.driver()), (WithOperator) compileNode(node.join()), node);
       case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
+      case ChooseExchangeNode node ->
+          new ChooseExchangeOperator(engine, node, compileNode(node.input()));
+      case ExchangeNode node -> new ExchangeOperator(node, engine.getExchangeLimits());
       case RetryInPlaceNode node ->
           new RetryInPlaceOperator(
               compileNode(node.input()),

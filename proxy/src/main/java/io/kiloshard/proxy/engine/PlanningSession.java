@@ -5,12 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.plan.DeferredPlan;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,11 @@ final class PlanningSession implements PlanningContext, ExplainContext {
   @Override
   public <T> Optional<T> querySession(Function<QueryContext, CompletableFuture<T>> action) {
     return Optional.of(awaitResult(action));
+  }
+
+  @Override
+  public long estimateBytes(ShardQuery query, Parameters parameters) {
+    return awaitResult(context -> ChooseExchangeOperator.estimateBytes(context, query, parameters));
   }
 
   @Override

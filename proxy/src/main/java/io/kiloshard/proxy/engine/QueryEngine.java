@@ -7,6 +7,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.merge.Results;
@@ -25,16 +26,23 @@ public final class QueryEngine {
   private final UniqueKeyCompiler uniqueKeyCompiler;
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;
+  private final ExchangeLimits exchangeLimits;
   private final ViewPrivileges viewPrivileges = new ViewPrivileges();
 
   public QueryEngine(ClusterConfig config, UniqueKeyCompiler uniqueKeyCompiler) {
     this(
         config.getInt(Setting.PLAN_CACHE_SIZE),
         config.getInt(Setting.INTERMEDIATE_RESULT_BYTES),
+        ExchangeLimits.fromConfig(config),
         uniqueKeyCompiler);
   }
 
-  QueryEngine(int cacheSize, int maxIntermediateBytes, UniqueKeyCompiler uniqueKeyCompiler) {
+  QueryEngine(
+      int cacheSize,
+      int maxIntermediateBytes,
+      ExchangeLimits exchangeLimits,
+      UniqueKeyCompiler uniqueKeyCompiler) {
+    this.exchangeLimits = exchangeLimits;
     this.uniqueKeyCompiler = uniqueKeyCompiler;
     cache = new PlanCache(cacheSize);
     this.maxIntermediateBytes = maxIntermediateBytes;
@@ -128,6 +136,10 @@ public final class QueryEngine {
 
   UniqueKeyCompiler getUniqueKeyCompiler() {
     return uniqueKeyCompiler;
+  }
+
+  ExchangeLimits getExchangeLimits() {
+    return exchangeLimits;
   }
 
   IntermediateMemory getMemory() {

@@ -3,13 +3,16 @@ package io.kiloshard.proxy.routing;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardReply;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Counts the shard work of one client statement, for EXPLAIN ANALYZE and the slow-query log. */
 public final class StatementStatistics {
   private final BitSet shardIds = new BitSet();
   private long rowCount;
   private int requestCount;
+  private List<String> stageSummaries = List.of();
 
   void recordReply(int shardId, int replyRowCount) {
     shardIds.set(shardId);
@@ -38,6 +41,16 @@ public final class StatementStatistics {
     shardIds.clear();
     rowCount = 0;
     requestCount = 0;
+    stageSummaries = List.of();
+  }
+
+  /** Records one line about a stage of an exchange that has ended. */
+  public void addStageSummary(String summary) {
+    stageSummaries = Stream.concat(stageSummaries.stream(), Stream.of(summary)).toList();
+  }
+
+  public List<String> getStageSummaries() {
+    return stageSummaries;
   }
 
   public int getShardCount() {

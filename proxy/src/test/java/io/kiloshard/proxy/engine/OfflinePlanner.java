@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.testing.TestCatalog;
@@ -16,6 +17,7 @@ import io.kiloshard.sql.plan.DeferredPlan;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.planner.StatementPlanner;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.syntax.Lexer;
@@ -35,7 +37,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class OfflinePlanner implements PlanningContext, ExplainContext {
   private final PlanCompiler compiler =
-      new PlanCompiler(new QueryEngine(1, 1 << 20, new UniqueKeyOperators()), getCatalog());
+      new PlanCompiler(
+          new QueryEngine(1, 1 << 20, new ExchangeLimits(1 << 25), new UniqueKeyOperators()),
+          getCatalog());
+
+  /** The size of each table. An estimate is that of the largest table that a query names. */
+  private final Map<String, Long> tableBytes;
+
+  OfflinePlanner(Map<String, Long> tableBytes) {
+    this.tableBytes = tableBytes;
+  }
+
+  @Override
+  public long estimateBytes(ShardQuery query, Parameters parameters) {
+    return Lexer.tokenize(query.statement().sql()).stream()
+        .mapToLong(token -> tableBytes.getOrDefault(token.value(), 0L))
+        .max()
+        .orElse(0);
+  }
 
   List<String> explainStatement(String sql) {
     Plan plan = new StatementPlanner(this).planStatement(sql, new int[0]);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -276,24 +277,31 @@ public final class Block {
 
   /** Tests whether each group and each window partition lies in one bucket of {@code table}. */
   public boolean groupsWithinBuckets(Source table) {
+    return groupsByKey(term -> term.isKeyOf(table));
+  }
+
+  /** Tests whether GROUP BY and each PARTITION BY have a term that passes {@code isKey}. */
+  public boolean groupsByKey(Predicate<Term> isKey) {
     QueryBody.Select select = getSelect();
     if (select == null || select.hasGroupingSets()) {
       return false;
     }
     if (hasTrait(Trait.AGGREGATED)
-        && groupings.stream().noneMatch(grouping -> grouping.term().isKeyOf(table))) {
+        && groupings.stream().noneMatch(grouping -> isKey.test(grouping.term()))) {
       return false;
     }
-    for (Window window : windows) {
-      Window base =
-          window.baseName() == null
-              ? window
-              : select.windows().getOrDefault(window.baseName(), window);
-      if (base.partitionBy().stream().noneMatch(key -> createTerm(key).isKeyOf(table))) {
-        return false;
-      }
-    }
-    return true;
+    return listWindowPartitions().stream().allMatch(terms -> terms.stream().anyMatch(isKey));
+  }
+
+  /** Returns the terms of PARTITION BY for each window call. */
+  public List<List<Term>> listWindowPartitions() {
+    Map<String, Window> named = Objects.requireNonNull(getSelect()).windows();
+    return windows.stream()
+        .map(
+            window ->
+                window.baseName() == null ? window : named.getOrDefault(window.baseName(), window))
+        .map(base -> base.partitionBy().stream().map(this::createTerm).toList())
+        .toList();
   }
 
   /** Tests whether no clause of this SELECT combines rows from two buckets of {@code table}. */

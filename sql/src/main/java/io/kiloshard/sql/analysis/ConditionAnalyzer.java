@@ -35,6 +35,7 @@ final class ConditionAnalyzer {
           operands.forEach(this::applyCondition);
           return;
         }
+        case OR -> applyAlternatives(operands);
         case EQUAL -> forEachPair(operands.getFirst(), operands.getLast(), this::applyJoin);
         case IN_QUERY -> applyMembership(getFields(operands.getFirst()), operands.getLast().span());
         default -> {}
@@ -46,6 +47,52 @@ final class ConditionAnalyzer {
         source.filters.add(condition);
       }
     }
+  }
+
+  /**
+   * Finds the joins that all operands of an OR have, and what all of them require of one source.
+   */
+  private void applyAlternatives(List<Expression> operands) {
+    List<List<Expression>> alternatives =
+        operands.stream()
+            .map(operand -> Comparison.flattenOperands(operand, Operator.AND))
+            .toList();
+    for (Expression condition : alternatives.getFirst()) {
+      List<SourceColumn> columns = findEqualColumns(condition);
+      if (!columns.isEmpty()
+          && alternatives.stream()
+              .allMatch(
+                  others ->
+                      others.stream()
+                          .anyMatch(other -> findEqualColumns(other).containsAll(columns)))) {
+        applyEquality(columns.getFirst(), columns.getLast());
+      }
+    }
+    for (Source source : restricted) {
+      List<List<Expression>> filters =
+          alternatives.stream()
+              .map(
+                  conditions ->
+                      conditions.stream()
+                          .filter(part -> block.dependsOnlyOn(part, source))
+                          .toList())
+              .toList();
+      if (!source.isNullable
+          && !filters.equals(alternatives)
+          && filters.stream().noneMatch(List::isEmpty)) {
+        source.alternativeFilters.add(filters);
+      }
+    }
+  }
+
+  /** Returns the two columns that {@code condition} equates, or an empty list. */
+  private List<SourceColumn> findEqualColumns(Expression condition) {
+    if (!(condition instanceof Operation operation) || operation.operator() != Operator.EQUAL) {
+      return List.of();
+    }
+    SourceColumn left = block.findColumn(operation.operands().getFirst());
+    SourceColumn right = block.findColumn(operation.operands().getLast());
+    return left == null || right == null || left == right ? List.of() : List.of(left, right);
   }
 
   void applyEquality(SourceColumn left, SourceColumn right) {

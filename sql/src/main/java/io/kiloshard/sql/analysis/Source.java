@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,10 @@ public final class Source {
   final List<Span> rowReferences = new ArrayList<>();
   final List<Span> possibleRowReferences = new ArrayList<>();
   final List<Expression> filters = new ArrayList<>();
+
+  /** For each OR over several sources, the conditions of each operand on this source alone. */
+  final List<List<List<Expression>>> alternativeFilters = new ArrayList<>();
+
   final List<BucketConstraint> constraints = new ArrayList<>();
   final List<Lookup> lookups = new ArrayList<>();
   final Set<String> impliedFilters = new LinkedHashSet<>();
@@ -241,10 +246,21 @@ public final class Source {
   public List<String> formatFilters(String sql) {
     return Stream.of(
             filters.stream().map(filter -> '(' + filter.span().getText(sql) + ')'),
+            alternativeFilters.stream().map(alternatives -> formatAlternatives(sql, alternatives)),
             impliedFilters.stream(),
             pushedFilters.stream())
         .flatMap(conditions -> conditions)
         .toList();
+  }
+
+  private static String formatAlternatives(String sql, List<List<Expression>> alternatives) {
+    return alternatives.stream()
+        .map(
+            conditions ->
+                conditions.stream()
+                    .map(condition -> condition.span().getText(sql))
+                    .collect(Collectors.joining(") AND (", "(", ")")))
+        .collect(Collectors.joining(" OR ", "(", ")"));
   }
 
   /** Tests whether a join to a filtered table implies that a column equals a constant. */

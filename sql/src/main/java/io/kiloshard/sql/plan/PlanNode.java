@@ -15,6 +15,8 @@ public sealed interface PlanNode
         BindValueNode,
         CheckTimeTextNode,
         CheckViewsNode,
+        ChooseExchangeNode,
+        ExchangeNode,
         ChooseKeysetNode,
         ChooseRouteNode,
         DeferWritesNode,

@@ -1,8 +1,8 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import java.util.List;
-import io.kiloshard.core.catalog.TypeOids;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
@@ -18,10 +19,31 @@ import org.jspecify.annotations.Nullable;
  * bucket filter alone selects the result.
  *
  * @param tables one table, or one for each operand of a UNION ALL
+ * @param partitioning null unless partitions of intermediate results divide the block instead
  */
-record Anchor(List<Source> tables) {
+record Anchor(List<Source> tables, @Nullable Partitioning partitioning) {
   /** Stands for a step that runs on one shard, where no distributed table is complete. */
   static final Anchor NONE = new Anchor(List.of());
+
+  Anchor(List<Source> tables) {
+    this(tables, null);
+  }
+
+  static Anchor ofPartitions(Partitioning partitioning) {
+    return new Anchor(List.of(), partitioning);
+  }
+
+  /** Tests whether a step with this anchor runs more than once. */
+  boolean isScatter() {
+    return !tables.isEmpty() || partitioning != null;
+  }
+
+  /** Tests whether one execution of the step has all rows with one value of {@code term}. */
+  boolean isKey(Term term) {
+    return partitioning == null
+        ? term.isKeyOf(tables.getFirst())
+        : term.column() != null && partitioning.keyColumns().contains(term.column());
+  }
 
   /** Returns the anchor that leaves the least data to move, or null if the block has none. */
   static @Nullable Anchor chooseAnchor(Block block) {
@@ -40,7 +62,9 @@ record Anchor(List<Source> tables) {
   boolean coversSource(Source source) {
     return source.isDistributed()
         ? tables.stream().anyMatch(source::isColocatedWith)
-        : tables.isEmpty() || !source.isHome();
+        : !isScatter()
+            || !source.isHome()
+                && (partitioning == null || !partitioning.sources().contains(source));
   }
 
   /** Tests whether a step with this anchor reads in place every table that {@code block} locks. */
@@ -51,8 +75,7 @@ record Anchor(List<Source> tables) {
   }
 
   boolean groupsWithinBuckets(Block block) {
-    return block.getSelect() == null
-        || block.groupsWithinBuckets(tables.getFirst()) && canGroupMovedRows(block);
+    return block.getSelect() == null || block.groupsByKey(this::isKey) && canGroupMovedRows(block);
   }
 
   /**
@@ -63,7 +86,7 @@ record Anchor(List<Source> tables) {
         .noneMatch(source -> !coversSource(source) && block.selectsUngroupableColumn(source));
   }
 
-  private static @Nullable Anchor chooseBest(Block block, List<Anchor> candidates) {
+  static @Nullable Anchor chooseBest(Block block, List<Anchor> candidates) {
     Comparator<Anchor> byCoveredCount =
         Comparator.comparingLong(
             anchor -> block.getSubtreeSources().stream().filter(anchor::coversSource).count());
@@ -87,7 +110,7 @@ record Anchor(List<Source> tables) {
     return false;
   }
 
-  private static List<Anchor> findCandidates(Block block) {
+  static List<Anchor> findCandidates(Block block) {
     if (block.getStatement() instanceof Query query
         && query.body() instanceof QueryBody.SetOperation operation) {
       return operation.isUnionAll() && !block.hasTrait(Trait.RECURSIVE)
@@ -111,7 +134,7 @@ record Anchor(List<Source> tables) {
   }
 
   /** PostgreSQL keeps a subquery's order, and queries such as json_agg over it rely on that. */
-  private static boolean ignoresInputOrder(Block block) {
+  static boolean ignoresInputOrder(Block block) {
     return block.hasTrait(Trait.AGGREGATED)
         ? block.getAggregates().stream().allMatch(SplitPlanner::isDecomposable)
         : !block.getSortTerms().isEmpty() && !block.hasWindows();

@@ -18,4 +18,13 @@ record DistributedPlan(
     @Nullable Prefix prefix) {
   /** The plan that replaces the first step, and the page that the last step returns. */
   record Prefix(PlanNode rows, LimitClause page) {}
+
+  /** An exchange combines large results in parallel, which is faster than doing it repeatedly. */
+  DistributedPlan withoutCombiners() {
+    return new DistributedPlan(
+        intermediates.stream().map(rows -> rows.withCombiner(null)).toList(),
+        lastStep,
+        parameterTypes,
+        prefix);
+  }
 }

@@ -21,6 +21,7 @@ import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
 import io.kiloshard.sql.plan.CacheablePage;
+import io.kiloshard.sql.plan.ChooseExchangeNode;
 import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.LimitNode;
@@ -29,6 +30,7 @@ import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.RetryInPlaceNode;
+import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.planner.TableFetcher.Selectivity;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.rewrite.WhereClauses;
@@ -50,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 final class DistributedPlanner {
   private static final String SINGLE_KEY_HINT =
       "Restrict every sharded table to one shard key value, or split the statement.";
+
+  private static final int MAX_JOIN_GROUP_COUNT = 32;
 
   private final Analysis analysis;
   private final Block root;
@@ -136,12 +140,13 @@ final class DistributedPlanner {
                 : List.of(planner.planModification());
     CacheablePage page = CacheablePagePlanner.planPage(analysis, description.parameterTypes());
     BitSet singleUseParameters = PlanLowering.findSingleUseParameters(analysis);
+    boolean allowsExchange = allowsExchange(analysis);
     List<PlanNode> trees =
         plans.stream()
             .map(
                 plan ->
                     new PlanLowering(plan.parameterTypes(), singleUseParameters, context)
-                        .createTree(plan, page))
+                        .createTree(allowsExchange ? plan.withoutCombiners() : plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
     if (needsTransaction(plans.getFirst())) {
@@ -151,10 +156,61 @@ final class DistributedPlanner {
             || Routing.analyzeRouting(analysis).access() != Access.READ
         ? root
         : new RetryInPlaceNode(
-            root,
+            allowsExchange ? addExchange(analysis, description, plans.getFirst(), root) : root,
             retryContext ->
                 new DistributedPlanner(analysis, description, retryContext).planInPlace(),
             hasSubqueries(analysis.root()));
+  }
+
+  /** OIDs and the state of the home shard have a meaning only in the step that reads them. */
+  private static boolean allowsExchange(Analysis analysis) {
+    return Routing.analyzeRouting(analysis).access() == Access.READ
+        && !analysis.hasFeature(Feature.PREFERS_HOME)
+        && analysis.root().getSubtreeSources().stream()
+            .noneMatch(source -> source.isHome() && source.getTable() == null);
+  }
+
+  private static PlanNode addExchange(
+      Analysis analysis, Description description, DistributedPlan plan, PlanNode root) {
+    int clientParameterCount = description.parameterTypes().length;
+    List<ShardQuery> probes =
+        plan.intermediates().stream()
+            .map(Intermediate::step)
+            .filter(
+                step ->
+                    plan.prefix() == null
+                        && !step.isLookup()
+                        && step.query().buckets().equals(BucketConstraint.ALL)
+                        && step.merge() != null
+                        && !step.merge().range().hasLimit())
+            .map(Step::query)
+            .filter(
+                query -> requireNonNull(query.usedParameters()).length() <= clientParameterCount)
+            .toList();
+    return new ChooseExchangeNode(
+        root,
+        probes,
+        (context, costs) ->
+            new DistributedPlanner(analysis, description, context).planExchange(costs, 0));
+  }
+
+  /** {@code groupCount} derived tables have been added to the client's statement so far. */
+  private PlanNode planExchange(ChooseExchangeNode.Costs costs, int groupCount) {
+    QueryPlanner planner = createPlanner(true);
+    planner.useExchange(costs);
+    String groupedSql =
+        groupCount < MAX_JOIN_GROUP_COUNT
+            ? JoinGrouper.groupSources(planner, root, "kiloshard_join_" + (groupCount + 1))
+            : null;
+    if (groupedSql != null) {
+      Analysis grouped =
+          new StatementPlanner(context)
+              .parseText(groupedSql, description.parameterTypes())
+              .getAnalysis();
+      return new DistributedPlanner(grouped, description, context)
+          .planExchange(costs, groupCount + 1);
+    }
+    return planner.getExchange().createNode(finishQuery(planner, planner.planQuery(root), null));
   }
 
   private static boolean hasSubqueries(Block block) {
@@ -265,7 +321,13 @@ final class DistributedPlanner {
         plans,
         prefersGathering ? 0 : 1,
         () -> finishQuery(gathering, gathering.planQuery(root), null));
-    addAlternative(plans, 0, this::planPrefixLookup);
+    // Each longer prefix would group a subquery's whole table again.
+    boolean groupsInSubquery =
+        root.getNestedBlocks().stream()
+            .map(Block.Nested::block)
+            .anyMatch(
+                block -> !block.hasTrait(Trait.CORRELATED) && !block.getGroupings().isEmpty());
+    addAlternative(plans, groupsInSubquery ? plans.size() : 0, this::planPrefixLookup);
     return plans;
   }
 

@@ -17,18 +17,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstParameterIndex the zero-based index of the first column's parameter
  * @param combiner a query over this result that shrinks it by merging the rows of equal groups
+ * @param isExchanged whether the rows stay in the agents, and so can be many
  */
 record Intermediate(
     Binding.Role role,
     Step step,
     List<ResultColumn> columns,
     int firstParameterIndex,
-    @Nullable Step combiner) {
+    @Nullable Step combiner,
+    boolean isExchanged) {
   private static final String RELATION_NAME = "kiloshard_intermediate";
 
   /** Returns a reference to a column of {@link #formatRelation}. */
   static String formatColumn(int index) {
     return RELATION_NAME + '.' + formatColumnName(index);
+  }
+
+  Intermediate withCombiner(@Nullable Step newCombiner) {
+    return new Intermediate(role, step, columns, firstParameterIndex, newCombiner, isExchanged);
   }
 
   List<String> getColumnNames() {
@@ -37,12 +43,21 @@ record Intermediate(
 
   /** Returns an entry for FROM that yields the rows in order, with their types and collations. */
   String formatRelation() {
-    return formatRelation(columns, firstParameterIndex);
+    return formatRelation(columns, firstParameterIndex, isExchanged);
   }
 
   static String formatRelation(List<ResultColumn> columns, int firstParameterIndex) {
+    return formatRelation(columns, firstParameterIndex, false);
+  }
+
+  /** In a select list, unnest returns its rows without storing them first, in half the time. */
+  private static String formatRelation(
+      List<ResultColumn> columns, int firstParameterIndex, boolean streamsRows) {
     var values = new StringJoiner(", ");
-    var arrays = new StringJoiner(", ");
+    var arrays =
+        streamsRows
+            ? new StringJoiner("), unnest(", "(SELECT unnest(", "))")
+            : new StringJoiner(", ", "unnest(", ")");
     var names = new StringJoiner(", ");
     for (int index = 0; index < columns.size(); index++) {
       ResultColumn column = columns.get(index);
@@ -51,7 +66,7 @@ record Intermediate(
       arrays.add("$" + (firstParameterIndex + index + 1));
       names.add(formatColumnName(index));
     }
-    return "(SELECT %s FROM unnest(%s) u(%s)) %s".formatted(values, arrays, names, RELATION_NAME);
+    return "(SELECT %s FROM %s u(%s)) %s".formatted(values, arrays, names, RELATION_NAME);
   }
 
   /** Returns a query over the relation that gives {@code values} the {@code names}. */

@@ -22,6 +22,7 @@ import io.kiloshard.sql.syntax.SortItem;
 import io.kiloshard.sql.syntax.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class PlanBuilder {
   private final EffectAnalyzer effects;
   private final boolean mayWriteHome;
   private int[] parameterTypes;
+  private boolean usesExchange;
 
   PlanBuilder(
       int[] clientParameterTypes,
@@ -48,6 +50,10 @@ final class PlanBuilder {
     this.writeScope = writeScope;
     this.parameterTypes = clientParameterTypes;
     this.describer = describer;
+  }
+
+  void useExchange() {
+    usesExchange = true;
   }
 
   int[] getParameterTypes() {
@@ -76,7 +82,22 @@ final class PlanBuilder {
             writeScope,
             effects),
         null,
-        false);
+        false,
+        null);
+  }
+
+  /** Returns {@code query} with {@code rewrite} applied to each of its texts. */
+  ShardQuery rewriteQuery(ShardQuery query, UnaryOperator<String> rewrite) {
+    ShardStatement statement = query.statement();
+    String filteredSql = statement.filteredSql();
+    return ShardQuery.createQuery(
+        rewrite.apply(statement.sql()),
+        filteredSql == null ? null : rewrite.apply(filteredSql),
+        query.parameterTypes(),
+        query.buckets(),
+        statement.access(),
+        writeScope,
+        effects);
   }
 
   List<ResultColumn> describeColumns(Step step) {
@@ -131,7 +152,8 @@ final class PlanBuilder {
             query.usedParameters(),
             query.singleUseParameters()),
         scatter.merge(),
-        scatter.isLookup());
+        scatter.isLookup(),
+        scatter.partitioning());
   }
 
   Step concatenateRows(Step scatter) {
@@ -160,7 +182,8 @@ final class PlanBuilder {
               + MAX_PARAMETER_COUNT
               + " parameters and intermediate columns");
     }
-    var intermediate = new Intermediate(role, step, columns, parameterTypes.length, null);
+    var intermediate =
+        new Intermediate(role, step, columns, parameterTypes.length, null, usesExchange);
     parameterTypes =
         IntStream.concat(
                 IntStream.of(parameterTypes), columns.stream().mapToInt(ResultColumn::getArrayType))
@@ -195,9 +218,7 @@ final class PlanBuilder {
   void setCombiner(String sql) {
     Intermediate last = intermediates.removeLast();
     Step combiner = createStep(sql, null, BucketConstraint.NONE, Access.READ);
-    intermediates.add(
-        new Intermediate(
-            last.role(), last.step(), last.columns(), last.firstParameterIndex(), combiner));
+    intermediates.add(last.withCombiner(combiner));
   }
 
   /** Lets the intermediate result that was added last drop duplicates from different shards. */

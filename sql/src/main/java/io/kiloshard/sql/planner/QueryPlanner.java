@@ -1,6 +1,7 @@
 package io.kiloshard.sql.planner;
 
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -10,9 +11,11 @@ import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.ColumnNames;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.ChooseExchangeNode;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.Span;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +39,8 @@ final class QueryPlanner {
   private final Map<Span, Block> evaluatedCommonTables = new HashMap<>();
   private final Map<Span, Intermediate> functionResults = new HashMap<>();
   private boolean keepsSubqueriesInPlace;
+  private @Nullable ExchangeGraph exchange;
+  private @Nullable JoinDistributor distributor;
 
   /**
    * Creates a planner.
@@ -74,6 +79,33 @@ final class QueryPlanner {
     return keepsSubqueriesInPlace;
   }
 
+  /** Makes the intermediate results stay in the agents, where steps can read them by partition. */
+  void useExchange(ChooseExchangeNode.Costs costs) {
+    builder.useExchange();
+    exchange = new ExchangeGraph(builder);
+    distributor = new JoinDistributor(this, costs);
+  }
+
+  boolean usesExchange() {
+    return exchange != null;
+  }
+
+  JoinDistributor getDistributor() {
+    return requireNonNull(distributor);
+  }
+
+  ExchangeGraph getExchange() {
+    return requireNonNull(exchange);
+  }
+
+  /**
+   * Tests whether the proxy can apply the block's order and range. It sees no row of an exchange.
+   */
+  boolean canMergeRows(Block block) {
+    var query = (Query) block.getStatement();
+    return exchange == null || isRoot(block) || query.orderBy().isEmpty() && !query.hasRowLimit();
+  }
+
   boolean isRoot(Block block) {
     return block == analysis.root();
   }
@@ -82,7 +114,8 @@ final class QueryPlanner {
   Step planQuery(Block block) {
     Step step = plannedBlocks.get(block);
     if (step == null) {
-      Anchor anchor = Anchor.chooseAnchor(block);
+      Anchor anchor =
+          distributor == null ? Anchor.chooseAnchor(block) : distributor.distributeBlock(block);
       step = anchor == null ? null : planAnchored(block, anchor);
       if (step == null) {
         step = planOnOneShard(block);
@@ -182,6 +215,12 @@ final class QueryPlanner {
   /** The first rendering adds the earlier steps, which fixes the number of the bitmap parameter. */
   Step createScatter(Anchor anchor, Access access, Function<StepWriter, String> renderer) {
     String sql = renderer.apply(new StepWriter(this, anchor, 0));
+    if (anchor.partitioning() != null) {
+      builder.checkNoOidInput(sql);
+      return builder
+          .createStep(sql, null, BucketConstraint.NONE, access)
+          .withPartitioning(anchor.partitioning());
+    }
     int filterParameter = builder.getParameterTypes().length + 1;
     String filteredSql = renderer.apply(new StepWriter(this, anchor, filterParameter));
     builder.checkNoOidInput(sql);

@@ -19,6 +19,14 @@ import java.util.function.Function;
  * @param extraTermFormatter formats a term that is not an output. Outputs are named by ordinal
  */
 record ResultClauses(Block block, StepWriter writer, Function<Term, String> extraTermFormatter) {
+  /** Returns the clauses for a select list that has {@code hidden} after the block's outputs. */
+  static ResultClauses ofOrdinals(Block block, StepWriter writer, List<Term> hidden) {
+    return new ResultClauses(
+        block,
+        writer,
+        term -> Integer.toString(block.getOutputs().size() + hidden.indexOf(term) + 1));
+  }
+
   String formatDistinct() {
     QueryBody.Select select = block.getSelect();
     if (select == null || !select.isDistinct()) {

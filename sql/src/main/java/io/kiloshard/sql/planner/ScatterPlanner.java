@@ -94,7 +94,7 @@ final class ScatterPlanner {
               writer ->
                   renderSelect(writer.withOperand(table), List.of())
                       + (range == null
-                          ? createShardClauses(writer, List.of()).formatShardLimit()
+                          ? ResultClauses.ofOrdinals(block, writer, List.of()).formatShardLimit()
                           : ""));
       Intermediate rows =
           builder.addIntermediate(
@@ -105,7 +105,8 @@ final class ScatterPlanner {
       operands.add(rows.formatQuery(rows.getColumnNames(), Intermediate::formatColumn));
     }
     return planner.createFinalStep(
-        block, writer -> operands + createShardClauses(writer, List.of()).formatRowRange());
+        block,
+        writer -> operands + ResultClauses.ofOrdinals(block, writer, List.of()).formatRowRange());
   }
 
   private List<ResultColumn> describeOutputs() {
@@ -151,7 +152,10 @@ final class ScatterPlanner {
         block.hasTrait(Trait.TESTED_FOR_EXISTENCE) && !query.hasRowLimit()
             ? LimitClause.FIRST_ROW
             : LimitClause.extractRange(query, builder.getParameterTypes());
-    if (range == null || needsFinalDistinct() || sortsByVolatileOutput()) {
+    if (range == null
+        || !planner.canMergeRows(block)
+        || needsFinalDistinct()
+        || sortsByVolatileOutput()) {
       return null;
     }
     String locking = query.locking() == null ? "" : query.locking().getText(planner.getSql());
@@ -180,7 +184,9 @@ final class ScatterPlanner {
         && block.getSources().stream().allMatch(ScatterPlanner::hasImmutableKey)) {
       merged = merged.withMerge(requireNonNull(merged.merge()).withImmutableKeys());
     }
-    return block.getSubtreeSources().size() == 1 && !block.hasTrait(Trait.AGGREGATED)
+    return !planner.usesExchange()
+            && block.getSubtreeSources().size() == 1
+            && !block.hasTrait(Trait.AGGREGATED)
         ? merged.asLookupOf(anchor.tables().getFirst())
         : merged;
   }
@@ -253,8 +259,7 @@ final class ScatterPlanner {
     return select != null
         && select.isDistinct()
         && (!select.distinctOn().isEmpty()
-            || block.getDistinctTerms().stream()
-                .noneMatch(term -> term.isKeyOf(anchor.tables().getFirst())));
+            || block.getDistinctTerms().stream().noneMatch(anchor::isKey));
   }
 
   /** A hidden copy of such an output would have another value than the visible one. */
@@ -271,44 +276,12 @@ final class ScatterPlanner {
   }
 
   private Step planFinalQuery() {
-    List<Term> outputs = block.getOutputTerms();
-    List<Term> hidden =
-        Stream.concat(block.getDistinctTerms().stream(), block.getSortTerms().stream())
-            .filter(term -> !outputs.contains(term))
-            .distinct()
-            .toList();
-    Step scatter = planner.createScatter(anchor, writer -> renderTopRows(writer, hidden));
-    Intermediate rows =
-        builder.addIntermediate(Binding.Role.GATHER, builder.concatenateRows(scatter));
-    if (!block.getDistinctTerms().isEmpty()
-        && requireNonNull(block.getSelect()).distinctOn().isEmpty()) {
-      builder.setDistinctCombiner();
-    }
-    List<String> names = rows.getColumnNames().subList(0, outputs.size());
-    return planner.createFinalStep(
-        block,
-        writer -> {
-          var clauses =
-              new ResultClauses(
-                  block,
-                  writer,
-                  term -> Intermediate.formatColumn(outputs.size() + hidden.indexOf(term)));
-          return "SELECT "
-              + clauses.formatDistinct()
-              + Intermediate.formatSelectList(names, index -> writer.renderOutput(block, index))
-              + " FROM "
-              + rows.formatRelation()
-              + clauses.formatOrderBy()
-              + clauses.formatRowRange();
-        });
-  }
-
-  private String renderTopRows(StepWriter writer, List<Term> hidden) {
-    ResultClauses clauses = createShardClauses(writer, hidden);
-    String limit = clauses.formatShardLimit();
-    QueryBody.Select select = block.getSelect();
-    boolean needsOrder = !limit.isEmpty() || (select != null && !select.distinctOn().isEmpty());
-    return renderSelect(writer, hidden) + (needsOrder ? clauses.formatOrderBy() : "") + limit;
+    var result = new ResultPlanner(planner, block);
+    Step scatter =
+        planner.createScatter(
+            anchor,
+            writer -> renderSelect(writer, result.getHiddenTerms()) + result.formatTopRows(writer));
+    return result.finishRows(scatter, !needsFinalDistinct());
   }
 
   /** Renders the block without ORDER BY and LIMIT, with {@code hidden} after its outputs. */
@@ -341,7 +314,7 @@ final class ScatterPlanner {
       items.add(writer.renderTerm(block, hidden.get(index)) + " AS kiloshard_sort_" + (index + 1));
     }
     items.addAll(trailingItems);
-    String distinct = createShardClauses(writer, hidden).formatDistinct();
+    String distinct = ResultClauses.ofOrdinals(block, writer, hidden).formatDistinct();
     if (distinct.isEmpty() && dropsDuplicates) {
       distinct = "DISTINCT ";
     }
@@ -351,12 +324,5 @@ final class ScatterPlanner {
   private String renderInput(StepWriter writer, QueryBody.Select select) {
     return writer.renderSpan(
         block, new Span(select.from().getFirst().span().start(), select.span().end()));
-  }
-
-  private ResultClauses createShardClauses(StepWriter writer, List<Term> hidden) {
-    return new ResultClauses(
-        block,
-        writer,
-        term -> Integer.toString(block.getOutputs().size() + hidden.indexOf(term) + 1));
   }
 }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Comparison;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.Source;
@@ -14,6 +16,8 @@ import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.analysis.TermSignature;
 import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.planner.exchange.PartitionHash;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.FunctionCall;
 import io.kiloshard.sql.syntax.Query;
@@ -24,6 +28,7 @@ import io.kiloshard.sql.syntax.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +37,7 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +48,21 @@ import org.jspecify.annotations.Nullable;
 final class SplitPlanner {
   /** The aggregates that combine their own partial results. */
   private static final Set<String> SELF_COMBINING =
-      Set.of("sum", "min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor");
+      Set.of(
+          "sum",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or",
+          "every",
+          "bit_and",
+          "bit_or",
+          "bit_xor",
+          "any_value",
+          "range_agg",
+          "range_intersect_agg");
+
+  private static final Set<String> COUNTS = Set.of("count", "regr_count");
 
   /**
    * A column that the shards send.
@@ -64,6 +84,12 @@ final class SplitPlanner {
   private final Map<Integer, String> originalTypeNames = new HashMap<>();
   private boolean hasUngroupedColumn;
 
+  /** The partial sums of variances, which are exact only if they have the type numeric. */
+  private final List<Integer> exactSumIndexes = new ArrayList<>();
+
+  /** The column whose distinct values each partition counts, or -1. */
+  private int countedIndex = -1;
+
   private SplitPlanner(
       QueryPlanner planner, Block block, Anchor anchor, boolean aggregatesOnShards) {
     this.planner = planner;
@@ -82,7 +108,7 @@ final class SplitPlanner {
         && block.getAggregates().stream().allMatch(SplitPlanner::isDecomposable)) {
       var partial = new SplitPlanner(planner, block, anchor, true);
       partial.collectColumns();
-      if (!partial.hasUngroupedColumn && !partial.hasNestedGroupings()) {
+      if (!partial.hasUngroupedColumn && !partial.hasNestedGroupings() && partial.hasExactSums()) {
         return partial.createSteps();
       }
     }
@@ -93,15 +119,34 @@ final class SplitPlanner {
 
   static boolean isDecomposable(FunctionCall aggregate) {
     String name = aggregate.getName();
-    // The shards evaluate the argument of avg, and the FILTER of a DISTINCT aggregate, twice.
-    if ((name.equals("avg") || aggregate.isDistinct() && aggregate.filter() != null)
+    boolean isVariance =
+        Variance.AGGREGATE_NAMES.contains(name)
+            && aggregate.arguments().size() == 1
+            && aggregate
+                .arguments()
+                .getFirst()
+                .containsMatch(Expression.ColumnReference.class::isInstance);
+    // The shards evaluate these arguments, and the FILTER of a DISTINCT aggregate, more than once.
+    if ((name.equals("avg") || isVariance || aggregate.isDistinct() && aggregate.filter() != null)
         && aggregate.containsMatch(Functions::isVolatile)) {
       return false;
     }
     return aggregate.isDistinct()
         || (aggregate.orderBy().isEmpty()
             && (SELF_COMBINING.contains(name)
-                || List.of("count", "avg", "grouping").contains(name)));
+                || COUNTS.contains(name)
+                || isVariance
+                || List.of("avg", "grouping").contains(name)));
+  }
+
+  private boolean hasExactSums() {
+    if (exactSumIndexes.isEmpty()) {
+      return true;
+    }
+    List<ResultColumn> described =
+        planner.getBuilder().describeColumns(planner.createScatter(anchor, this::renderShardQuery));
+    return exactSumIndexes.stream()
+        .allMatch(index -> described.get(index).typeOid() == TypeOids.NUMERIC);
   }
 
   private void collectColumns() {
@@ -198,6 +243,13 @@ final class SplitPlanner {
     String name = call.getName();
     if (!aggregatesOnShards || name.equals("grouping")) {
       call.getChildren().forEach(child -> collectExpression(child, !aggregatesOnShards));
+    } else if (call.isDistinct() && !canSumDistinctCounts() && canCountInPartitions()) {
+      countedIndex = addCountedValue(call.arguments().getFirst());
+      replacements.put(
+          call.span(),
+          _ ->
+              "coalesce(sum(%s)::pg_catalog.int8, 0)"
+                  .formatted(Intermediate.formatColumn(countedIndex)));
     } else if (call.isDistinct() && !canSumDistinctCounts()) {
       call.getChildren()
           .forEach(
@@ -212,13 +264,95 @@ final class SplitPlanner {
           rows ->
               "(%s / %s::numeric)"
                   .formatted(formatCombined(rows, sumIndex), formatCombined(rows, countIndex)));
+    } else if (Variance.AGGREGATE_NAMES.contains(name)) {
+      collectVariance(call);
     } else {
-      boolean isCount = name.equals("count");
+      boolean isCount = COUNTS.contains(name);
       int index =
           addPartial(writer -> writer.renderSpan(block, call.span()), isCount ? "sum" : name);
       String template = isCount ? "coalesce(%s, 0)" : "(%s)";
       replacements.put(call.span(), rows -> template.formatted(formatCombined(rows, index)));
     }
+  }
+
+  private void collectVariance(FunctionCall call) {
+    int countIndex = addPartial(writer -> renderOverArgument(writer, "count(%s)", call), "sum");
+    int sumIndex =
+        addPartial(
+            writer -> renderOverArgument(writer, "sum(%s)", call) + " * 1::pg_catalog.numeric",
+            "sum");
+    int squareIndex =
+        addPartial(
+            writer -> renderOverArgument(writer, "sum((%1$s)::pg_catalog.numeric * (%1$s))", call),
+            "sum");
+    exactSumIndexes.add(sumIndex);
+    IntFunction<String> total = index -> "sum(" + Intermediate.formatColumn(index) + ")";
+    replacements.put(
+        call.span(),
+        _ ->
+            Variance.formatResult(
+                call.getName(),
+                total.apply(countIndex),
+                total.apply(sumIndex),
+                total.apply(squareIndex)));
+  }
+
+  /** Tests for an exchange in which all DISTINCT aggregates count the values of one expression. */
+  private boolean canCountInPartitions() {
+    List<FunctionCall> calls =
+        block.getAggregates().stream().filter(FunctionCall::isDistinct).toList();
+    return planner.usesExchange()
+        && !select.hasGroupingSets()
+        && calls.stream()
+            .allMatch(
+                call ->
+                    call.getName().equals("count")
+                        && call.filter() == null
+                        && call.orderBy().isEmpty()
+                        && !call.containsMatch(Functions::isVolatile)
+                        && call.arguments()
+                            .getFirst()
+                            .containsMatch(Expression.ColumnReference.class::isInstance)
+                        && !(call.arguments().getFirst() instanceof Expression.Operation row
+                            && row.operator() == Expression.Operator.ROW))
+        && calls.stream()
+                .map(call -> createSignature(block.createTerm(call.arguments().getFirst())))
+                .distinct()
+                .count()
+            == 1;
+  }
+
+  /** The column is separate from one by which the block groups, since it later holds a count. */
+  private int addCountedValue(Expression input) {
+    return valueIndexes.computeIfAbsent(
+        new TermSignature(List.of(createSignature(block.createTerm(input)), "counted")),
+        _ -> addPartial(writer -> writer.renderSpan(block, input.span()), null));
+  }
+
+  /**
+   * Adds the step that replaces the counted values by their number. Equal values of a group meet in
+   * one partition, so the counts of all partitions add up, and no task needs a whole group.
+   */
+  private Intermediate countInPartitions(Intermediate rows) {
+    List<Integer> valueColumns = valueIndexes.values().stream().sorted().toList();
+    List<PartitionHash.Key> keys = ResultPlanner.listKeys(rows, valueColumns);
+    valueIndexes.values().remove(countedIndex);
+    String sql =
+        formatPartialQuery(
+            index ->
+                index == countedIndex
+                    ? "count(DISTINCT " + Intermediate.formatColumn(index) + ")"
+                    : formatCombined(rows, index),
+            rows.formatRelation());
+    Step step =
+        planner
+            .getBuilder()
+            .createStep(sql, null, BucketConstraint.NONE, ShardStatement.Access.READ);
+    if (!keys.isEmpty()) {
+      planner.getExchange().setPartitionKeys(rows, keys);
+      step = step.withPartitioning(Partitioning.of(rows));
+    }
+    return planner.getBuilder().addIntermediate(Binding.Role.PARTIAL_AGGREGATE, step);
   }
 
   /** One key lies in one bucket, so counts of distinct keys add up if no shard divides a group. */
@@ -231,7 +365,7 @@ final class SplitPlanner {
 
   private boolean countsDistinctKeys(FunctionCall call) {
     return call.getName().equals("count")
-        && block.createTerm(call.arguments().getFirst()).isKeyOf(anchor.tables().getFirst());
+        && anchor.isKey(block.createTerm(call.arguments().getFirst()));
   }
 
   /**
@@ -323,6 +457,7 @@ final class SplitPlanner {
   private Step createSteps() {
     PlanBuilder builder = planner.getBuilder();
     var query = (Query) block.getStatement();
+    Map<Integer, Term> keyTerms = planner.usesExchange() ? addPartitionTerms() : Map.of();
     Span locking = query.hasRowLimit() ? null : query.locking();
     if (locking != null) {
       planner.recordLocks(block, anchor);
@@ -332,16 +467,61 @@ final class SplitPlanner {
             anchor,
             locking == null ? ShardStatement.Access.READ : ShardStatement.Access.WRITE,
             this::renderShardQuery);
-    Intermediate rows =
+    Intermediate shardRows =
         builder.addIntermediate(
             aggregatesOnShards ? Binding.Role.PARTIAL_AGGREGATE : Binding.Role.GATHER,
             builder.concatenateRows(
                 scatter, locking == null ? "" : locking.getText(planner.getSql())));
-    if (aggregatesOnShards && !valueIndexes.isEmpty()) {
+    Intermediate rows = countedIndex < 0 ? shardRows : countInPartitions(shardRows);
+    if (aggregatesOnShards && !valueIndexes.isEmpty() && !planner.usesExchange()) {
       builder.setCombiner(
           formatPartialQuery(index -> formatCombined(rows, index), rows.formatRelation()));
     }
-    return planner.createFinalStep(block, writer -> renderFinalQuery(writer, rows));
+    List<PartitionHash.Key> keys = ResultPlanner.listKeys(rows, List.copyOf(keyTerms.keySet()));
+    if (keys.isEmpty()) {
+      return planner.createFinalStep(block, writer -> renderFinalQuery(writer, rows));
+    }
+    List<TermSignature> distinctTerms =
+        block.getDistinctTerms().stream().map(this::createSignature).toList();
+    return new ResultPlanner(planner, block)
+        .planPartitions(
+            rows,
+            keys,
+            keys.stream()
+                .allMatch(
+                    key ->
+                        distinctTerms.contains(
+                            createSignature(requireNonNull(keyTerms.get(key.columnIndex()))))),
+            (writer, term) -> renderFinalTerm(writer, formatReplacements(rows), term),
+            writer -> renderFinalInput(writer, rows));
+  }
+
+  /** Returns by column index the terms that are equal within each group and window partition. */
+  private Map<Integer, Term> addPartitionTerms() {
+    var termLists = new ArrayList<>(block.listWindowPartitions());
+    if (block.hasTrait(Trait.AGGREGATED)) {
+      termLists.addFirst(block.getGroupings().stream().map(Block.Grouping::term).toList());
+    }
+    var keyTerms = new LinkedHashMap<Integer, Term>();
+    if (termLists.isEmpty()
+        || block.getOutputs().isEmpty()
+        || select.hasGroupingSets()
+        || Stream.concat(block.getOutputTerms().stream(), block.getSortTerms().stream())
+            .anyMatch(term -> term.containsMatch(Functions::returnsSet))) {
+      return keyTerms;
+    }
+    for (Term term : termLists.getFirst()) {
+      TermSignature signature = createSignature(term);
+      if (!term.containsMatch(node -> needsWholeGroup(node) || Functions.returnsSet(node))
+          && (term.column() != null || term.containsMatch(SplitPlanner::variesByRow))
+          && termLists.stream()
+              .allMatch(
+                  terms -> terms.stream().map(this::createSignature).anyMatch(signature::equals))) {
+        keyTerms.put(addValue(term), term);
+      }
+    }
+    keyTerms.keySet().removeAll(originalTypeNames.keySet());
+    return keyTerms;
   }
 
   private String renderShardQuery(StepWriter writer) {
@@ -394,26 +574,42 @@ final class SplitPlanner {
         : "%s(%s)::%s".formatted(combiner, column, rows.columns().get(index).typeName());
   }
 
-  private String renderFinalQuery(StepWriter writer, Intermediate rows) {
+  private Map<Span, String> formatReplacements(Intermediate rows) {
     var texts = new HashMap<Span, String>();
     replacements.forEach((span, formatter) -> texts.put(span, formatter.apply(rows)));
-    Function<Term, String> termFormatter =
-        term ->
-            term.expression() == null
-                ? formatValue(addValue(term))
-                : writer.renderSpan(block, term.expression().span(), texts);
+    return texts;
+  }
+
+  private String renderFinalTerm(StepWriter writer, Map<Span, String> texts, Term term) {
+    return term.expression() == null
+        ? formatValue(addValue(term))
+        : writer.renderSpan(block, term.expression().span(), texts);
+  }
+
+  private String renderFinalQuery(StepWriter writer, Intermediate rows) {
+    Map<Span, String> texts = formatReplacements(rows);
+    Function<Term, String> termFormatter = term -> renderFinalTerm(writer, texts, term);
     var clauses = new ResultClauses(block, writer, termFormatter);
     List<String> values = block.getOutputTerms().stream().map(termFormatter).toList();
-    var sql = new StringBuilder("SELECT ").append(clauses.formatDistinct());
-    sql.append(Intermediate.formatSelectList(block.getOutputNames(), values::get));
-    sql.append(" FROM ").append(rows.formatRelation());
+    return "SELECT "
+        + clauses.formatDistinct()
+        + Intermediate.formatSelectList(block.getOutputNames(), values::get)
+        + " FROM "
+        + renderFinalInput(writer, rows)
+        + clauses.formatOrderBy()
+        + clauses.formatRowRange();
+  }
+
+  private String renderFinalInput(StepWriter writer, Intermediate rows) {
+    Map<Span, String> texts = formatReplacements(rows);
+    var sql = new StringBuilder(rows.formatRelation());
     if (select.groupBySpan() != null) {
       var splicer = new Splicer(planner.getSql());
       for (Block.Grouping grouping : block.getGroupings()) {
         splicer.replaceSpan(
             grouping.span(),
             grouping.outputIndex() < 0
-                ? termFormatter.apply(grouping.term())
+                ? renderFinalTerm(writer, texts, grouping.term())
                 : Integer.toString(grouping.outputIndex() + 1));
       }
       sql.append(" GROUP BY ").append(splicer.renderSpan(select.groupBySpan()));
@@ -425,6 +621,6 @@ final class SplitPlanner {
     if (select.windowsSpan() != null) {
       sql.append(" WINDOW ").append(writer.renderSpan(block, select.windowsSpan(), texts));
     }
-    return sql + clauses.formatOrderBy() + clauses.formatRowRange();
+    return sql.toString();
   }
 }

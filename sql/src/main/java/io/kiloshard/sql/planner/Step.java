@@ -11,23 +11,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param merge null unless the step is a query that is scattered
  * @param isLookup see {@link io.kiloshard.sql.plan.ScatterNode#isLookup}
+ * @param partitioning null unless the step instead runs once for each partition of its inputs
  */
-record Step(ShardQuery query, @Nullable Merge merge, boolean isLookup) {
+record Step(
+    ShardQuery query,
+    @Nullable Merge merge,
+    boolean isLookup,
+    @Nullable Partitioning partitioning) {
   ShardStatement statement() {
     return query.statement();
   }
 
   boolean isScatter() {
-    return statement().filteredSql() != null;
+    return statement().filteredSql() != null || partitioning != null;
   }
 
   Step withMerge(Merge newMerge) {
-    return new Step(query, newMerge, isLookup);
+    return new Step(query, newMerge, isLookup, partitioning);
+  }
+
+  Step withQuery(ShardQuery newQuery) {
+    return new Step(newQuery, merge, isLookup, partitioning);
+  }
+
+  Step withPartitioning(Partitioning newPartitioning) {
+    return new Step(query, merge, isLookup, newPartitioning);
   }
 
   /** Marks a step that returns rows of {@code table} alone, if an equality selects them. */
   Step asLookupOf(Source table) {
     return new Step(
-        query, merge, TableFetcher.estimateSelectivity(table) == TableFetcher.Selectivity.EQUALITY);
+        query,
+        merge,
+        TableFetcher.estimateSelectivity(table) == TableFetcher.Selectivity.EQUALITY,
+        partitioning);
   }
 }

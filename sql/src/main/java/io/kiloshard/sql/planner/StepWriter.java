@@ -87,7 +87,7 @@ record StepWriter(
   }
 
   private boolean isScatter() {
-    return !anchor.tables().isEmpty();
+    return anchor.isScatter();
   }
 
   private void addEdits(Splicer splicer, Block block, Predicate<Span> isRendered) {

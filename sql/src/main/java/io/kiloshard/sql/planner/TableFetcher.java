@@ -39,7 +39,11 @@ final class TableFetcher {
     KEY_OR_LIMIT
   }
 
-  private record FetchedColumn(Intermediate rows, int index) {}
+  private record FetchedColumn(Intermediate rows, int index) {
+    String formatQuery() {
+      return "SELECT " + Intermediate.formatColumn(index) + " FROM " + rows.formatRelation();
+    }
+  }
 
   private final QueryPlanner planner;
   private final Map<Source, Intermediate> fetchedTables = new HashMap<>();
@@ -113,6 +117,34 @@ final class TableFetcher {
         .asLookupOf(table);
   }
 
+  /** Reads only the first rows of each key, if a correlated subquery needs no more. */
+  private Step createKeyedScatter(Source table) {
+    KeyedFetch keyed = KeyedFetch.matchTable(table, planner.getBuilder().getParameterTypes());
+    if (keyed == null) {
+      return createScatter(table);
+    }
+    SourceColumn partnerColumn = keyed.lookup().partner();
+    FetchedColumn partner = findFetchedColumn(partnerColumn);
+    String keysSql;
+    if (partner != null && keyed.acceptsKeys(partner.rows().columns().get(partner.index()))) {
+      keysSql = partner.formatQuery();
+    } else if (keyed.acceptsReferenceKeys() && readsOnly()) {
+      keysSql = KeyedFetch.formatReferenceKeys(partnerColumn, planner.getSql());
+    } else {
+      return createScatter(table);
+    }
+    return planner
+        .getBuilder()
+        .concatenateRows(
+            planner.createScatter(
+                new Anchor(List.of(table)), writer -> keyed.renderQuery(writer, keysSql)));
+  }
+
+  /** Only then do all steps read one state, so that two of them can read the same table. */
+  private boolean readsOnly() {
+    return Routing.analyzeRouting(planner.getAnalysis()).access() == Access.READ;
+  }
+
   /** Returns the table's buckets, narrowed to the keys of the partners that are already read. */
   BucketConstraint findBuckets(Source table) {
     var parts = new ArrayList<>(List.of(table.getConstraint()));
@@ -146,19 +178,35 @@ final class TableFetcher {
     planner.getAnalysis().checkRowTypeUnused(table);
     table.getLookups().forEach(lookup -> fetchPartner(lookup.partner().getSource(), table, anchor));
     PlanBuilder builder = planner.getBuilder();
-    Step step =
-        table.isHome()
-            ? builder.createStep(formatFetch(table, 0), null, BucketConstraint.HOME, Access.READ)
-            : createScatter(table);
+    Step step = table.isDistributed() ? createKeyedScatter(table) : createLocalStep(table);
     fetchedTables.put(table, builder.addIntermediate(Binding.Role.LOOKUP, step));
     if (table.ignoresDuplicates()) {
       builder.setDistinctCombiner();
     }
   }
 
+  /** Returns a step that reads the rows of {@code table} that one shard has. */
+  Step createLocalStep(Source table) {
+    return planner
+        .getBuilder()
+        .createStep(
+            formatFetch(table, 0),
+            null,
+            table.isDistributed() ? table.getConstraint() : BucketConstraint.HOME,
+            Access.READ);
+  }
+
+  /** Returns the intermediate result of {@code table}, and adds its step if it has none. */
+  Intermediate fetchRows(Source table) {
+    fetchTable(table, Anchor.NONE);
+    return requireNonNull(fetchedTables.get(table));
+  }
+
   /** Reads a partner first if the step needs it as an intermediate result anyway. */
   private void fetchPartner(@Nullable Source partner, Source table, Anchor anchor) {
-    if (partner == null || estimateSelectivity(partner).compareTo(estimateSelectivity(table)) < 0) {
+    if (partner == null
+        || planner.usesExchange()
+        || estimateSelectivity(partner).compareTo(estimateSelectivity(table)) < 0) {
       return;
     }
     Block subquery = partner.getSubquery();
@@ -174,7 +222,8 @@ final class TableFetcher {
   /** Returns the intermediate result that already holds {@code column}, or null. */
   private @Nullable FetchedColumn findFetchedColumn(SourceColumn column) {
     Source source = column.getSource();
-    if (source == null) {
+    // The partner's rows in an exchange can have any size, and the proxy does not see them.
+    if (source == null || planner.usesExchange()) {
       return null;
     }
     Block subquery = source.getSubquery();
@@ -193,12 +242,17 @@ final class TableFetcher {
     for (Source.Lookup lookup : table.getLookups()) {
       FetchedColumn partner = findFetchedColumn(lookup.partner());
       if (partner != null) {
+        where.add(lookup.column().getSql() + " IN (" + partner.formatQuery() + ")");
+      } else if (KeyedFetch.isReferenceColumn(lookup.partner())
+          && !requireNonNull(lookup.partner().getSource()).getFilters().isEmpty()
+          && table.isDistributed()
+          && !table.hasImpliedEquality()
+          && readsOnly()) {
         where.add(
-            "%s IN (SELECT %s FROM %s)"
-                .formatted(
-                    lookup.column().getSql(),
-                    Intermediate.formatColumn(partner.index()),
-                    partner.rows().formatRelation()));
+            lookup.column().getSql()
+                + " IN ("
+                + KeyedFetch.formatReferenceKeys(lookup.partner(), sql)
+                + ")");
       }
     }
     if (filterParameter > 0) {

@@ -71,9 +71,11 @@ class CrossShardQueryTest {
   }
 
   @Test
-  void refusesIntermediateResultAboveTheSizeLimit() {
+  void onlyAWriteIsLimitedByTheProxysMemory() throws SQLException {
+    String ranks = "(SELECT payload, rank() OVER (ORDER BY id) FROM events) e";
+    assertThat(Sql.queryLong(connection, "SELECT max(rank) FROM " + ranks)).isEqualTo(ROW_COUNT);
     assertFailure(
-        "SELECT count(*) FROM (SELECT payload, rank() OVER (ORDER BY id) FROM events) e", "54000");
+        "UPDATE events SET kind = 0 WHERE id = (SELECT max(rank) FROM " + ranks + ")", "54000");
   }
 
   @Test

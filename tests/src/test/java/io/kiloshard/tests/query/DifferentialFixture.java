@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
-import java.util.stream.Stream;
 
 /** The same tables and rows in a cluster and in one plain PostgreSQL, which is the oracle. */
 final class DifferentialFixture implements AutoCloseable {
@@ -144,13 +143,19 @@ final class DifferentialFixture implements AutoCloseable {
             .toList();
     int rowCount =
         isOrders || table.equals(Relation.ITEMS) ? 100 : table.equals(Relation.REGIONS) ? 6 : 24;
-    String insert =
-        "INSERT INTO %s AS t (%s) VALUES %s ON CONFLICT DO NOTHING RETURNING t::text"
-            .formatted(
-                table.sql(),
-                columns.stream().map(Relation.Value::sql).collect(joining(", ")),
-                Stream.generate(() -> generateRow(columns)).limit(rowCount).collect(joining(", ")));
-    for (List<String> row : Sql.queryRows(pair.cluster, insert)) {
+    var rows = new ArrayList<List<String>>();
+    // The returned rows must fit the smallest limit on intermediate results.
+    for (int index = 0; index < rowCount; index += 2) {
+      String insert =
+          "INSERT INTO %s AS t (%s) VALUES %s, %s ON CONFLICT DO NOTHING RETURNING t::text"
+              .formatted(
+                  table.sql(),
+                  columns.stream().map(Relation.Value::sql).collect(joining(", ")),
+                  generateRow(columns),
+                  generateRow(columns));
+      rows.addAll(Sql.queryRows(pair.cluster, insert));
+    }
+    for (List<String> row : rows) {
       Sql.executeUpdate(
           pair.oracle,
           "INSERT INTO %1$s SELECT (?::%1$s).*".formatted(table.sql()),

@@ -116,3 +116,14 @@ SELECT status, priority, count(*) FROM orders GROUP BY ROLLUP (1, 2) ORDER BY 1 
 SELECT DISTINCT status FROM orders GROUP BY ROLLUP (status, buyer_id);
 SELECT count(*), sum(n) FROM (SELECT buyer_id, count(*) AS n FROM orders GROUP BY ROLLUP (1)) r;
 SELECT buyer_id FROM orders GROUP BY ROLLUP (1) EXCEPT ALL SELECT buyer_id FROM orders;
+SELECT status, stddev(amount), stddev_pop(amount), variance(amount), var_pop(merchant_id), stddev_samp(order_id % 1000003) FILTER (WHERE amount > 3) FROM orders GROUP BY 1;
+SELECT order_id % 61, stddev(amount * 1e20), stddev_pop(amount / 7e9), var_samp(0 * amount), stddev(buyer_id * 100000000000000000) FROM orders GROUP BY 1;
+SELECT merchant_id, stddev(CASE merchant_id WHEN 1 THEN 'NaN' WHEN 2 THEN 'Infinity' ELSE amount END), regr_count(amount, score), range_agg(int8range(buyer_id, buyer_id + 1))::text FROM orders GROUP BY 1;
+SELECT stddev(amount), var_pop(amount), round(stddev(score)::numeric, 6) FROM orders WHERE merchant_id < 0;
+SELECT round(stddev(score)::numeric, 6), stddev(amount) FROM orders;
+SELECT o.order_id, m.label FROM orders o LEFT JOIN merchants m ON m.merchant_id = o.merchant_id AND m.region = 'r1' OR o.merchant_id = m.merchant_id AND m.label IS NULL AND o.amount > 2;
+SELECT o.order_id, b.label FROM orders o, buyers b WHERE b.buyer_id = o.buyer_id AND b.region = 'r1' OR b.buyer_id = o.merchant_id AND b.credit > 5;
+SELECT p.product_id, l.order_id FROM products p LEFT JOIN LATERAL (SELECT * FROM orders o WHERE o.merchant_id = p.merchant_id AND o.amount > 1 ORDER BY o.created_at DESC NULLS LAST, order_id OFFSET 1 LIMIT 2) l ON true WHERE p.price > 2;
+SELECT m.merchant_id, (SELECT o.order_id FROM orders o WHERE o.merchant_id = m.merchant_id ORDER BY created_at, order_id LIMIT 1) FROM merchants m WHERE m.merchant_id IN (1, 2, 3);
+SELECT p.product_id, l.order_id FROM products p, LATERAL (SELECT * FROM orders o WHERE o.merchant_id = p.merchant_id AND o.amount > p.price ORDER BY order_id LIMIT 1) l;
+SELECT p.product_id, (SELECT count(*) FROM orders o WHERE o.merchant_id = p.merchant_id) FROM products p WHERE p.price < 5;

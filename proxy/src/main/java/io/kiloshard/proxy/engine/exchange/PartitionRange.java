@@ -1,0 +1,36 @@
+package io.kiloshard.proxy.engine.exchange;
+
+import static io.kiloshard.core.shard.ExchangeCall.PARTITION_COUNT;
+
+import io.kiloshard.core.shard.PartitionSizes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The partitions of one task, from {@code start} up to, but not including, {@code end}. */
+record PartitionRange(int start, int end) {
+  static final PartitionRange ALL = new PartitionRange(0, PARTITION_COUNT);
+
+  /**
+   * Covers all partitions by at least one range. A range exceeds {@code maxBytes} of the {@code
+   * inputs} only if it has a single partition with rows.
+   */
+  static List<PartitionRange> dividePartitions(List<PartitionSizes> inputs, long maxBytes) {
+    var ranges = new ArrayList<PartitionRange>();
+    int start = 0;
+    long rangeBytes = 0;
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      long byteCount = 0;
+      for (PartitionSizes input : inputs) {
+        byteCount += input.countBytes(partition, partition + 1);
+      }
+      if (rangeBytes > 0 && byteCount > 0 && rangeBytes + byteCount > maxBytes) {
+        ranges.add(new PartitionRange(start, partition));
+        start = partition;
+        rangeBytes = 0;
+      }
+      rangeBytes += byteCount;
+    }
+    ranges.add(new PartitionRange(start, PARTITION_COUNT));
+    return ranges;
+  }
+}
