@@ -10,7 +10,7 @@ import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.plan.ChooseExchangeNode;
 import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.sql.planner.JoinKeys.Key;
+import io.kiloshard.sql.planner.JoinKeys.JoinKey;
 import io.kiloshard.sql.planner.exchange.PartitionHash;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Query;
@@ -35,9 +35,9 @@ final class JoinDistributor {
   private static final int MIN_FILTER_RATIO = 8;
 
   /** The inputs that share a partitioning. Without keys, the one input is spread evenly. */
-  record Repartition(List<JoinInput> inputs, List<Key> keys) {
-    static Repartition ofKeys(List<Key> keys) {
-      return new Repartition(keys.stream().map(Key::input).toList(), keys);
+  record Repartition(List<JoinInput> inputs, List<JoinKey> keys) {
+    static Repartition ofKeys(List<JoinKey> keys) {
+      return new Repartition(keys.stream().map(JoinKey::input).toList(), keys);
     }
   }
 
@@ -129,11 +129,11 @@ final class JoinDistributor {
     for (JoinInput driver : listDrivers(block)) {
       var joinKeys = new JoinKeys(block, addInput(inputs, driver));
       candidates.add(new Repartition(List.of(driver), List.of()));
-      for (Key key : joinKeys.listLeaders(driver)) {
+      for (JoinKey key : joinKeys.listLeaders(driver)) {
         candidates.add(Repartition.ofKeys(joinKeys.findFollowers(key, _ -> true)));
       }
     }
-    List<Key> fullJoinKeys = new JoinKeys(block, inputs).findFullJoinKeys(block);
+    List<JoinKey> fullJoinKeys = new JoinKeys(block, inputs).findFullJoinKeys(block);
     if (!fullJoinKeys.isEmpty()
         && fullJoinKeys.stream().allMatch(key -> canReorder(block, key.input()))) {
       candidates.add(Repartition.ofKeys(fullJoinKeys));
@@ -141,7 +141,7 @@ final class JoinDistributor {
     return candidates.stream()
         .min(
             Comparator.<Repartition>comparingLong(choice -> sumBroadcastBytes(inputs, choice))
-                .thenComparing(choice -> choice.inputs().size())
+                .thenComparingInt(choice -> choice.inputs().size())
                 .thenComparing(
                     choice -> choice.keys().stream().noneMatch(JoinDistributor::isTableKey)))
         .orElse(null);
@@ -176,12 +176,12 @@ final class JoinDistributor {
   }
 
   /** A shard key has many values, so it spreads the rows better than a column such as a country. */
-  private static boolean isTableKey(Key key) {
+  private static boolean isTableKey(JoinKey key) {
     SourceColumn column = findColumn(key);
     return column != null && column.getKey() != null;
   }
 
-  private static @Nullable SourceColumn findColumn(Key key) {
+  private static @Nullable SourceColumn findColumn(JoinKey key) {
     Source source = key.input().source();
     return source == null
         ? null
@@ -203,7 +203,7 @@ final class JoinDistributor {
     JoinInput driver = choice.inputs().getFirst();
     List<JoinInput> inputs = addInput(moved, driver);
     addInputs(block, inputs, choice.inputs());
-    List<Key> keys = choice.keys();
+    List<JoinKey> keys = choice.keys();
     if (requireNonNull(driver.source()).isNullable()) {
       if (findHash(keys) == null) {
         return null;
@@ -220,7 +220,7 @@ final class JoinDistributor {
       planner.getExchange().setPartitionKeys(getResult(driver), List.of());
       return createAnchor(block, new Repartition(List.of(driver), List.of()));
     }
-    for (Key key : keys) {
+    for (JoinKey key : keys) {
       planner
           .getExchange()
           .setPartitionKeys(
@@ -239,7 +239,7 @@ final class JoinDistributor {
         sources.add(input.source());
       }
     }
-    for (Key key : repartition.keys()) {
+    for (JoinKey key : repartition.keys()) {
       Source source = key.input().source();
       if (source != null && source.getBlock() == block && !source.isNullable()) {
         keyColumns.add(requireNonNull(findColumn(key)));
@@ -276,7 +276,7 @@ final class JoinDistributor {
     var keys = new ArrayList<PartitionHash.Key>();
     for (int index :
         IntStream.range(0, operation.isUnionAll() ? 0 : block.getOutputs().size()).toArray()) {
-      PartitionHash hash = findHash(operands.stream().map(input -> new Key(input, index)).toList());
+      PartitionHash hash = findHash(operands.stream().map(input -> new JoinKey(input, index)).toList());
       if (hash != null) {
         keys.add(new PartitionHash.Key(index, hash));
       }
@@ -295,7 +295,7 @@ final class JoinDistributor {
             || operands.stream().anyMatch(input -> isOrdered(requireNonNull(input.subquery()))));
   }
 
-  private @Nullable PartitionHash findHash(List<Key> keys) {
+  private @Nullable PartitionHash findHash(List<JoinKey> keys) {
     List<ResultColumn> columns =
         keys.stream().map(key -> getResult(key.input()).columns().get(key.columnIndex())).toList();
     return PartitionHash.findHash(columns);

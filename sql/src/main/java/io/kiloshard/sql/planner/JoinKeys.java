@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** The equalities between the inputs of one block, along which they can share a partitioning. */
 final class JoinKeys {
   /** A column of an input's intermediate result. */
-  record Key(JoinInput input, int columnIndex) {}
+  record JoinKey(JoinInput input, int columnIndex) {}
 
   /** A row of {@code follower} matters only together with a row whose {@code leader} is equal. */
-  record Link(Key follower, Key leader) {}
+  record Link(JoinKey follower, JoinKey leader) {}
 
   private final List<JoinInput> inputs;
   private final List<Link> links = new ArrayList<>();
@@ -50,7 +50,7 @@ final class JoinKeys {
   }
 
   /** Returns the columns of {@code input} that other inputs follow. */
-  List<Key> listLeaders(JoinInput input) {
+  List<JoinKey> listLeaders(JoinInput input) {
     return links.stream()
         .map(Link::leader)
         .filter(key -> key.input().equals(input))
@@ -62,8 +62,8 @@ final class JoinKeys {
    * Returns {@code driver} and its transitive followers that pass {@code canFollow}, one for each
    * input.
    */
-  List<Key> findFollowers(Key driver, Predicate<List<Key>> canFollow) {
-    Map<JoinInput, Key> keys = new LinkedHashMap<>(Map.of(driver.input(), driver));
+  List<JoinKey> findFollowers(JoinKey driver, Predicate<List<JoinKey>> canFollow) {
+    Map<JoinInput, JoinKey> keys = new LinkedHashMap<>(Map.of(driver.input(), driver));
     int previousCount;
     do {
       previousCount = keys.size();
@@ -84,7 +84,7 @@ final class JoinKeys {
    * Returns the two sides of an equality, if FROM is one FULL JOIN of two inputs. A row of either
    * has all its matches in its own partition, so it is unmatched there only if it is everywhere.
    */
-  List<Key> findFullJoinKeys(Block block) {
+  List<JoinKey> findFullJoinKeys(Block block) {
     QueryBody.Select select = requireNonNull(block.getSelect());
     List<Source> sources = block.getSources();
     if (sources.size() != 2
@@ -109,8 +109,8 @@ final class JoinKeys {
       }
     }
     for (List<SourceColumn> pair : pairs) {
-      Key left = pair.size() == 2 ? findKey(pair.getFirst()) : null;
-      Key right = pair.size() == 2 ? findKey(pair.getLast()) : null;
+      JoinKey left = pair.size() == 2 ? findKey(pair.getFirst()) : null;
+      JoinKey right = pair.size() == 2 ? findKey(pair.getLast()) : null;
       if (left != null && right != null && !left.input().equals(right.input())) {
         return List.of(left, right);
       }
@@ -136,28 +136,28 @@ final class JoinKeys {
           && nested.block().getOutputs().size() == fields.size()
           && fields.stream().allMatch(Expression.ColumnReference.class::isInstance)) {
         for (int index = 0; index < fields.size(); index++) {
-          Key outer = findKey(block.findColumn(fields.get(index)));
-          addLink(new Key(subquery, index), outer);
-          addLink(outer, new Key(subquery, index));
+          JoinKey outer = findKey(block.findColumn(fields.get(index)));
+          addLink(new JoinKey(subquery, index), outer);
+          addLink(outer, new JoinKey(subquery, index));
         }
       }
     }
   }
 
-  private void addLink(@Nullable Key follower, @Nullable Key leader) {
+  private void addLink(@Nullable JoinKey follower, @Nullable JoinKey leader) {
     if (follower != null && leader != null) {
       links.add(new Link(follower, leader));
     }
   }
 
-  private @Nullable Key findKey(@Nullable SourceColumn column) {
+  private @Nullable JoinKey findKey(@Nullable SourceColumn column) {
     if (column == null || column.getSource() == null) {
       return null;
     }
     for (JoinInput input : inputs) {
       if (input.source() == column.getSource() && input.isDivisible()) {
         int index = input.findColumnIndex(column);
-        return index < 0 ? null : new Key(input, index);
+        return index < 0 ? null : new JoinKey(input, index);
       }
     }
     return null;
