@@ -52,6 +52,7 @@ public final class ShardRestorer {
     RestorePoint.Position position = Objects.requireNonNull(point.shards().get(shard.id()));
     WalChain chain = archive.getChain(shard.id(), position.chainMillis());
     Path base = chain.getBaseDirectory(position.baseMillis());
+    WalChain.Reader wal = chain.openReader(position);
     var verification =
         new ProcessBuilder(
             installation.getProgram("pg_verifybackup").toString(), "--no-parse-wal", "--quiet");
@@ -60,12 +61,10 @@ public final class ShardRestorer {
     PostgresInstallation.runToCompletion(verification, "");
     PostgresInstallation.runToCompletion(
         new ProcessBuilder("cp", "-R", base.toString(), directory.toString()), "");
-    chain.restoreWal(position, directory.resolve("pg_wal"));
     for (String name : OBSOLETE_FILE_NAMES) {
       Files.deleteIfExists(directory.resolve(name));
     }
     Files.writeString(directory.resolve("postgresql.auto.conf"), "");
-    Files.writeString(directory.resolve("recovery.signal"), "");
     Files.writeString(
         directory.resolve("postgresql.conf"),
         PostgresParameters.formatConfiguration(
@@ -76,17 +75,24 @@ public final class ShardRestorer {
         installation.transferOwnership(path);
       }
     }
-    recoverShard(shard, position, directory);
+    int timeline = WalSegment.parseName(position.segmentName(), position.segmentSize()).timeline();
+    String nameOption = "--recovery_target_name=" + point.name();
+    String timelineOption = "--recovery_target_timeline=" + timeline;
+    WalReplay.replayToTarget(installation, directory, List.of(nameOption, timelineOption), wal::copyFile);
+    promoteShard(shard, directory, nameOption, timelineOption);
     Path localeFile = directory.resolve(LOCALE_FILE_NAME);
     List<String> localeRow = List.of(Files.readString(localeFile).split("\t", -1));
     Files.delete(localeFile);
     return DatabaseLocale.fromRow(localeRow);
   }
 
-  /** PostgreSQL exits with an error unless it reaches the point. */
-  private void recoverShard(ShardInfo shard, RestorePoint.Position position, Path directory)
+  /**
+   * Repeats the replay from its last checkpoint, whose WAL is in pg_wal now. PostgreSQL exits with
+   * an error unless it reaches the point.
+   */
+  private void promoteShard(ShardInfo shard, Path directory, String nameOption, String timelineOption)
       throws IOException {
-    int timeline = WalSegment.parseName(position.segmentName(), position.segmentSize()).timeline();
+    installation.writePrivateFile(directory.resolve("recovery.signal"), "");
     PostgresInstallation.runToCompletion(
         installation.createProcess(
             "postgres",
@@ -96,8 +102,7 @@ public final class ShardRestorer {
             "--hot_standby=off",
             "--search_path=pg_catalog,pg_temp",
             "--restore_command=false",
-            "--recovery_target_name=" + point.name(),
-            "--recovery_target_timeline=" + timeline,
+nameOption, timelineOption,
             "--recovery_target_action=promote",
             ClusterConfig.DATABASE_NAME),
         """

@@ -4,6 +4,7 @@ import io.kiloshard.core.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -57,31 +58,58 @@ public record WalChain(Path directory) {
     return computeChecksum(readBytes(segment, byteCount));
   }
 
-  /** Verifies the WAL from the base backup of {@code position} to its end, and copies it. */
-  public void restoreWal(RestorePoint.Position position, Path targetDirectory) throws IOException {
+  /** Fails if a segment between the base backup of {@code position} and its end is missing. */
+  public Reader openReader(RestorePoint.Position position) throws IOException {
+    WalSegment first = readStartSegment(position);
     WalSegment last = WalSegment.parseName(position.segmentName(), position.segmentSize());
     var segments = listSegments(last.size(), last.timeline());
-    int timeline = readStartSegment(position).timeline();
-    for (long number = readStartSegment(position).number(); number <= last.number(); number++) {
-      boolean isLast = number == last.number();
-      WalSegment segment =
-          isLast
-              ? last
-              : segments.getOrDefault(number, new WalSegment(timeline, number, last.size()));
+    int timeline = first.timeline();
+    for (long number = first.number(); number < last.number(); number++) {
+      WalSegment segment = segments.get(number);
+      if (segment == null) {
+        throw new NoSuchFileException(
+            getFile(new WalSegment(timeline, number, last.size())).toString());
+      }
+      timeline = segment.timeline();
+    }
+    segments.put(last.number(), last);
+    return new Reader(position, segments.headMap(last.number(), true));
+  }
+
+  /** Supplies the files that a recovery up to one position requests. */
+  public final class Reader {
+    private final RestorePoint.Position position;
+    private final NavigableMap<Long, WalSegment> segments;
+
+    private Reader(RestorePoint.Position position, NavigableMap<Long, WalSegment> segments) {
+      this.position = position;
+      this.segments = segments;
+    }
+
+    /** Verifies and copies the file {@code name}. Returns false if it is not part of this WAL. */
+    public boolean copyFile(String name, Path target) throws IOException {
+      if (name.endsWith(".history")) {
+        Path file = getWalDirectory().resolve(name);
+        if (Integer.parseInt(name, 0, 8, 16) > segments.lastEntry().getValue().timeline()
+            || Files.notExists(file)) {
+          return false;
+        }
+        Files.write(target, Files.readAllBytes(file));
+        return true;
+      }
+      WalSegment segment = WalSegment.parseName(name, position.segmentSize());
+      if (!segment.equals(segments.get(segment.number()))) {
+        return false;
+      }
+      boolean isLast = name.equals(position.segmentName());
       byte[] bytes = readBytes(segment, isLast ? position.byteCount() : segment.size());
       String expected =
           isLast ? Long.toString(position.checksum()) : Files.readString(getChecksumFile(segment));
       if (!expected.equals(Long.toString(computeChecksum(bytes)))) {
         throw new IOException(getFile(segment) + " does not match its checksum");
       }
-      Files.write(
-          targetDirectory.resolve(segment.formatName()), Arrays.copyOf(bytes, segment.size()));
-      timeline = segment.timeline();
-    }
-    for (String name : Archive.listNames(getWalDirectory())) {
-      if (name.endsWith(".history") && Integer.parseInt(name, 0, 8, 16) <= last.timeline()) {
-        Files.copy(getWalDirectory().resolve(name), targetDirectory.resolve(name));
-      }
+      Files.write(target, Arrays.copyOf(bytes, segment.size()));
+      return true;
     }
   }
 

@@ -5,6 +5,7 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.cli.local.RestoreStaging;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ConfigFile;
@@ -19,7 +20,9 @@ import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.EmptyCluster;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.File;
 import java.io.IOException;
+import java.util.Objects;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -284,6 +287,53 @@ class RestoreTest {
 
     assertThat(archive.resolve("shards/7")).doesNotExist();
     assertThat(listPoints(archive).first()).isEqualTo(firstMillis);
+  }
+
+  @Test
+  void restoreKeepsOnlyRecentSegmentsOnItsVolume() throws Exception {
+    int segmentCount = 60;
+    Path archive = directory.resolve("archive");
+    try (TestCluster cluster =
+            TestCluster.builder()
+                .withShards(1)
+                .withAgents(1)
+                .withProxies(1)
+                .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
+                .withPostgresParameter("max_wal_size", "16MB")
+                .withPostgresParameter("min_wal_size", "8MB")
+                .start();
+        Connection shard = cluster.openShardConnection("shard-0")) {
+      cluster.runCommand("backup", "create", "--to=" + archive);
+      for (int index = 0; index < segmentCount; index++) {
+        // The replay of the next segments takes long enough for a restartpoint.
+        executeSql(
+            shard,
+            "CREATE TABLE kiloshard.filler AS SELECT generate_series(1, 30000)",
+            "DROP TABLE kiloshard.filler",
+            "SELECT pg_switch_wal()",
+            "CHECKPOINT");
+      }
+      int pointCount = listPoints(archive).size();
+      Polling.waitUntil("there are new points", () -> listPoints(archive).size() > pointCount + 1);
+    }
+    File staging = directory.resolve("restored").resolve(RestoreStaging.DIRECTORY_NAME).toFile();
+    var restore = new FutureTask<>(() -> tryRestore(archive, "restored"));
+    Thread.startVirtualThread(restore);
+
+    int maxFileCount = 0;
+    while (!restore.isDone()) {
+      for (File attempt : listFiles(staging)) {
+        maxFileCount = Math.max(maxFileCount, listFiles(new File(attempt, "shard-0/pg_wal")).length);
+      }
+      Thread.sleep(10);
+    }
+
+    assertThat(restore.get().exitCode()).as(restore.get().toString()).isZero();
+    assertThat(maxFileCount).isBetween(1, segmentCount - 1);
+  }
+
+  private static File[] listFiles(File parent) {
+    return Objects.requireNonNullElse(parent.listFiles(), new File[0]);
   }
 
   @Test
