@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.index.IndexFeed;
 import io.kiloshard.agent.move.IndexBuildSweeper;
@@ -120,6 +121,7 @@ public final class AgentServer implements AutoCloseable {
     IndexFeed.install(context);
     closeActions.add(CapacityProbe.install(context)::interrupt);
     OldTransactionReporter.install(context);
+    ArchiveService.install(context);
 
     closeActions.add(Recovery.install(context)::close);
   }

@@ -3,8 +3,9 @@ package io.kiloshard.cli.node;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.controller.backup.RestoredState;
-import io.kiloshard.controller.backup.WalChain;
-import io.kiloshard.controller.backup.WalSegment;
+import io.kiloshard.core.backup.WalChain;
+import io.kiloshard.core.backup.WalPosition;
+import io.kiloshard.core.backup.WalSegment;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
@@ -49,7 +50,7 @@ public final class ShardRestorer {
    * Returns the locale of its database.
    */
   public DatabaseLocale restoreShard(ShardInfo shard, Path directory) throws IOException {
-    RestorePoint.Position position = Objects.requireNonNull(point.shards().get(shard.id()));
+    WalPosition position = Objects.requireNonNull(point.shards().get(shard.id()));
     WalChain chain = archive.getChain(shard.id(), position.chainMillis());
     Path base = chain.getBaseDirectory(position.baseMillis());
     WalChain.Reader wal = chain.openReader(position);
@@ -78,7 +79,8 @@ public final class ShardRestorer {
     int timeline = WalSegment.parseName(position.segmentName(), position.segmentSize()).timeline();
     String nameOption = "--recovery_target_name=" + point.name();
     String timelineOption = "--recovery_target_timeline=" + timeline;
-    WalReplay.replayToTarget(installation, directory, List.of(nameOption, timelineOption), wal::copyFile);
+    WalReplay.replayToTarget(
+        installation, directory, List.of(nameOption, timelineOption), wal::copyFile);
     promoteShard(shard, directory, nameOption, timelineOption);
     Path localeFile = directory.resolve(LOCALE_FILE_NAME);
     List<String> localeRow = List.of(Files.readString(localeFile).split("\t", -1));
@@ -90,7 +92,8 @@ public final class ShardRestorer {
    * Repeats the replay from its last checkpoint, whose WAL is in pg_wal now. PostgreSQL exits with
    * an error unless it reaches the point.
    */
-  private void promoteShard(ShardInfo shard, Path directory, String nameOption, String timelineOption)
+  private void promoteShard(
+      ShardInfo shard, Path directory, String nameOption, String timelineOption)
       throws IOException {
     installation.writePrivateFile(directory.resolve("recovery.signal"), "");
     PostgresInstallation.runToCompletion(
@@ -102,7 +105,8 @@ public final class ShardRestorer {
             "--hot_standby=off",
             "--search_path=pg_catalog,pg_temp",
             "--restore_command=false",
-nameOption, timelineOption,
+            nameOption,
+            timelineOption,
             "--recovery_target_action=promote",
             ClusterConfig.DATABASE_NAME),
         """

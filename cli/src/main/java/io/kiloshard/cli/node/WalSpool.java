@@ -1,6 +1,7 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.controller.backup.WalSegment;
+import io.kiloshard.core.backup.WalFiles;
+import io.kiloshard.core.backup.WalSegment;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.postgres.Queries;
@@ -44,16 +45,9 @@ final class WalSpool implements AutoCloseable {
     slotName =
         Queries.queryValue(connection, String.class, "SELECT 'rebuild_' || pg_backend_pid()");
     nextSegment =
-        WalSegment.parseName(
-            Queries.queryValue(
-                connection,
-                String.class,
-                "SELECT pg_walfile_name(lsn + 1) FROM pg_create_physical_replication_slot(?, true, true)",
-                slotName),
-            Queries.queryValue(
-                connection,
-                Integer.class,
-                "SELECT setting::integer FROM pg_settings WHERE name = 'wal_segment_size'"));
+        WalFiles.querySegment(
+            connection,
+            "(pg_create_physical_replication_slot('%s', true, true)).lsn + 1".formatted(slotName));
     String listHistories = "SELECT name FROM pg_ls_waldir() WHERE name LIKE '%.history'";
     for (String name : Queries.queryColumn(connection, String.class, listHistories)) {
       copyFile(name);
@@ -144,11 +138,7 @@ final class WalSpool implements AutoCloseable {
   }
 
   private void copyFile(String name) throws IOException, SQLException {
-    try (var query = connection.prepareStatement("SELECT pg_read_binary_file(?)")) {
-      query.setString(1, "pg_wal/" + name);
-      var row = query.executeQuery();
-      row.next();
-      installation.writePrivateFile(directory.resolve(name), row.getBytes(1));
-    }
+    installation.writePrivateFile(
+        directory.resolve(name), WalFiles.readFile(connection, name, 0, nextSegment.size()));
   }
 }

@@ -1,8 +1,16 @@
 package io.kiloshard.controller.backup;
 
+import static io.kiloshard.core.backup.ArchiveFiles.CONFIG_FILE_NAME;
+import static io.kiloshard.core.backup.ArchiveFiles.listNames;
+import static io.kiloshard.core.backup.ArchiveFiles.listNumbers;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.core.backup.ArchiveFiles;
+import io.kiloshard.core.backup.ShardArchive;
+import io.kiloshard.core.backup.WalChain;
+import io.kiloshard.core.backup.WalPosition;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigException;
 import io.kiloshard.core.file.DurableFiles;
@@ -23,9 +31,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -34,7 +39,6 @@ import java.util.zip.GZIPOutputStream;
  * the {@link WalChain}s of each shard. A point's file is written after everything that it needs.
  */
 public final class Archive {
-  private static final String CONFIG_FILE_NAME = "cluster.json";
   private static final String LOCATIONS_FILE_NAME = "locations.json";
   private static final String POINT_PREFIX = "point-";
 
@@ -96,7 +100,7 @@ public final class Archive {
   }
 
   private List<Path> listSubdirectories() {
-    return List.of(getPointDirectory(), getShardDirectory());
+    return List.of(getPointDirectory(), directory.resolve(ArchiveFiles.SHARD_DIRECTORY_NAME));
   }
 
   /**
@@ -211,26 +215,7 @@ public final class Archive {
   }
 
   public WalChain getChain(int shardId, long chainMillis) {
-    return new WalChain(getShardDirectory(shardId).resolve(Long.toString(chainMillis)));
-  }
-
-  NavigableSet<Long> listChains(int shardId) throws IOException {
-    Path shardDirectory = getShardDirectory(shardId);
-    return Files.exists(shardDirectory) ? listNumbers(shardDirectory, "") : new TreeSet<>();
-  }
-
-  WalChain createChain(int shardId) throws IOException {
-    NavigableSet<Long> chains = listChains(shardId);
-    WalChain chain =
-        getChain(
-            shardId,
-            Math.max(System.currentTimeMillis(), chains.isEmpty() ? 0 : chains.last() + 1));
-    Files.createDirectories(chain.getWalDirectory());
-    for (Path parent :
-        List.of(chain.directory(), getShardDirectory(shardId), getShardDirectory())) {
-      DurableFiles.syncPath(parent);
-    }
-    return chain;
+    return new ShardArchive(directory, shardId).getChain(chainMillis);
   }
 
   /** Deletes the restore points before the one at {@code timeMillis}, and what only they need. */
@@ -249,7 +234,7 @@ public final class Archive {
     }
     // Only the old points name these shards, so a repeated call needs them until this has ended.
     for (int shardId : removedShardIds) {
-      DurableFiles.deleteTree(getShardDirectory(shardId));
+      DurableFiles.deleteTree(new ShardArchive(directory, shardId).getDirectory());
     }
     for (long pointMillis : oldPoints) {
       Files.delete(getPointFile(pointMillis));
@@ -257,8 +242,9 @@ public final class Archive {
     DurableFiles.syncPath(getPointDirectory());
     for (var entry : oldest.shards().entrySet()) {
       int shardId = entry.getKey();
-      RestorePoint.Position position = entry.getValue();
-      for (long chainMillis : listChains(shardId).headSet(position.chainMillis())) {
+      WalPosition position = entry.getValue();
+      for (long chainMillis :
+          new ShardArchive(directory, shardId).listChains().headSet(position.chainMillis())) {
         DurableFiles.deleteTree(getChain(shardId, chainMillis).directory());
       }
       getChain(shardId, position.chainMillis()).deleteBefore(position);
@@ -272,20 +258,6 @@ public final class Archive {
     } catch (IOException e) {
       return Set.of();
     }
-  }
-
-  static List<String> listNames(Path parent) throws IOException {
-    try (Stream<Path> files = Files.list(parent)) {
-      return files.map(file -> file.getFileName().toString()).toList();
-    }
-  }
-
-  /** Returns the numbers of the files whose name is {@code prefix} and a number. */
-  static NavigableSet<Long> listNumbers(Path parent, String prefix) throws IOException {
-    return listNames(parent).stream()
-        .filter(Pattern.compile(prefix + "\\d{1,18}").asMatchPredicate())
-        .map(name -> Long.valueOf(name.substring(prefix.length())))
-        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private void writeConfig(ClusterConfig config) throws IOException {
@@ -305,13 +277,5 @@ public final class Archive {
 
   private Path getPointFile(long timeMillis) {
     return getPointDirectory().resolve(POINT_PREFIX + timeMillis);
-  }
-
-  private Path getShardDirectory() {
-    return directory.resolve("shards");
-  }
-
-  private Path getShardDirectory(int shardId) {
-    return getShardDirectory().resolve(Integer.toString(shardId));
   }
 }

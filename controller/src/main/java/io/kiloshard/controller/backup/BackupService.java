@@ -1,5 +1,7 @@
 package io.kiloshard.controller.backup;
 
+import static io.kiloshard.core.backup.ArchiveCalls.RECORD_PATH;
+
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.RecordCopy;
@@ -33,7 +35,6 @@ public final class BackupService {
   public static final String STATE_METHOD = "controller.get_backup_state";
 
   private static final Logger LOG = LoggerFactory.getLogger(BackupService.class);
-  private static final String RECORD_PATH = "backup";
 
   /** How often the leader looks for a new request. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -176,7 +177,7 @@ public final class BackupService {
           System.nanoTime()
               + TimeUnit.MILLISECONDS.toNanos(config.getLong(Setting.BACKUP_POINT_INTERVAL_MILLIS));
       if (request.directory() == null) {
-        archiver.dropSlots();
+        archiver.stopArchiving(requestMillis);
         archiver.close();
         isStopped = true;
         return;

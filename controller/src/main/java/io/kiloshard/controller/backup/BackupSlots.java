@@ -14,8 +14,8 @@ public final class BackupSlots {
 
   /** Only logs a failure, since a lost shard can be removed too. */
   public static void tryDropSlot(ClusterConfig config, ShardInfo shard) {
-    try (WalSource source = WalSource.connect(config, shard)) {
-      source.dropSlot();
+    try (var session = new PointSession(config, shard)) {
+      session.dropSlot();
     } catch (SQLException e) {
       LOG.info("Cannot drop the backup slot of removed shard {}: {}", shard.name(), e.getMessage());
     }

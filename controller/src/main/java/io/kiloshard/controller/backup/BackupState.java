@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.core.backup.WalPosition;
 import io.kiloshard.core.json.Json;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,7 @@ public record BackupState(
 
   BackupState withPoint(RestorePoint point) {
     long oldestBaseMillis =
-        point.shards().values().stream()
-            .mapToLong(RestorePoint.Position::baseMillis)
-            .min()
-            .orElseThrow();
+        point.shards().values().stream().mapToLong(WalPosition::baseMillis).min().orElseThrow();
     return new BackupState(
         formatVersion, directory, requestMillis, oldestBaseMillis, point.timeMillis(), null);
   }

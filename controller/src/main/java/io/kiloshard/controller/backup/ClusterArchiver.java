@@ -3,6 +3,8 @@ package io.kiloshard.controller.backup;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.backup.ArchiveCalls;
+import io.kiloshard.core.backup.WalPosition;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
@@ -10,6 +12,8 @@ import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.MetadataStore;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -30,14 +34,14 @@ final class ClusterArchiver implements AutoCloseable {
   private record IdCeiling(long ceilingMillis) {}
 
   private interface ShardStep<T> {
-    T run(ShardArchiver archiver) throws IOException, SQLException;
+    T run(PointSession session) throws IOException, SQLException;
   }
 
   private final ClusterConfig config;
   private final MetadataStore store;
   private final ClusterState state;
   private final AgentClient agents;
-  private final Map<ShardInfo, ShardArchiver> archivers = new HashMap<>();
+  private final Map<ShardInfo, PointSession> sessions = new HashMap<>();
 
   /** The time of the archive's last point, or 0 before it has been read. */
   private long lastPointMillis;
@@ -51,13 +55,20 @@ final class ClusterArchiver implements AutoCloseable {
   }
 
   /**
-   * Archives the new WAL. Returns nothing while a member is not active or has no base backup yet.
+   * Has the agents archive the new WAL. Returns nothing while a member is not active or has no base
+   * backup yet.
    */
   Optional<RestorePoint> createPoint(Archive archive, long requestMillis)
       throws IOException, InterruptedException {
-    updateArchivers(state.readFoundedTable());
+    updateSessions(state.readFoundedTable());
+    var request = new ArchiveCalls.Request(archive.getDirectory(), requestMillis);
     boolean hasBases =
-        !runOnShards(archiver -> archiver.updateArchive(archive, requestMillis))
+        !runOnShards(
+                session -> {
+                  boolean hasBase = updateArchive(session.getShard(), request, requestMillis);
+                  session.preparePoint();
+                  return hasBase;
+                })
             .containsValue(false);
     // A move leaves the plan after the table shows its result.
     MovePlan plan = state.readPlan();
@@ -72,21 +83,20 @@ final class ClusterArchiver implements AutoCloseable {
     for (int shardId : newShardIds) {
       routing = routing.withoutShard(shardId);
     }
-    if (!hasBases || !archivers.keySet().equals(Set.copyOf(routing.shards()))) {
+    if (!hasBases || !sessions.keySet().equals(Set.copyOf(routing.shards()))) {
       return Optional.empty();
     }
     if (lastPointMillis == 0) {
       lastPointMillis = archive.listPoints().stream().max(Long::compare).orElse(0L);
     }
     String name = "kiloshard-" + UUID.randomUUID();
-    Map<Integer, Long> endLsns = createShardPoints(name);
+    Map<Integer, ArchiveCalls.Point> shardPoints = createShardPoints(name);
     // Restoring and pruning rely on the order of the times, whatever the clocks do.
     lastPointMillis = Math.max(System.currentTimeMillis(), lastPointMillis) + 1;
     MovePlan laterPlan = state.readPlan();
     boolean hasJoined =
         !newShardIds.isEmpty()
-            && runOnShards(archiver -> archiver.getSource().hasAnyMember(newShardIds))
-                .containsValue(true);
+            && runOnShards(session -> session.hasAnyMember(newShardIds)).containsValue(true);
     if (hasJoined || !state.readTable().shards().equals(table.shards())) {
       return Optional.empty();
     }
@@ -99,42 +109,66 @@ final class ClusterArchiver implements AutoCloseable {
             plan.withMoves(laterPlan.targetsByBucket()),
             readIdCeiling(),
             runOnShards(
-                archiver ->
-                    archiver.archivePoint(
-                        Objects.requireNonNull(endLsns.get(archiver.getShard().id())))));
+                session ->
+                    archivePoint(
+                        archive,
+                        session.getShard(),
+                        Objects.requireNonNull(shardPoints.get(session.getShard().id())))));
     claimUnlistedIdNumbers(archive);
     archive.writePoint(point);
     return Optional.of(point);
   }
 
-  /** Lets the shards remove their WAL. */
-  void dropSlots() throws IOException, InterruptedException {
-    updateArchivers(state.readFoundedTable());
-    runOnShards(
-        archiver -> {
-          archiver.getSource().dropSlot();
-          return true;
-        });
+  /** Ends the agents' archiving, and lets the shards remove their WAL. */
+  void stopArchiving(long requestMillis) throws IOException, InterruptedException {
+    updateSessions(state.readFoundedTable());
+    var request = new ArchiveCalls.Request(null, requestMillis);
+    runOnShards(session -> updateArchive(session.getShard(), request, 0));
   }
 
-  /** Ends all sessions and base backups. A later call starts new ones. */
+  /** Ends all sessions. A later call starts new ones. */
   @Override
   public void close() {
-    archivers.values().forEach(ShardArchiver::close);
-    archivers.clear();
+    sessions.values().forEach(PointSession::close);
+    sessions.clear();
     lastPointMillis = 0;
   }
 
-  private Map<Integer, Long> createShardPoints(String name)
+  private boolean updateArchive(ShardInfo shard, ArchiveCalls.Request request, long baseMillis) {
+    return agents.callArchiver(
+        shard,
+        ArchiveCalls.UPDATE_METHOD,
+        new ArchiveCalls.Update(shard.id(), request, baseMillis),
+        Boolean.class);
+  }
+
+  private WalPosition archivePoint(Archive archive, ShardInfo shard, ArchiveCalls.Point point)
+      throws IOException {
+    WalPosition position =
+        agents.callArchiver(shard, ArchiveCalls.POINT_METHOD, point, WalPosition.class);
+    Path base =
+        archive
+            .getChain(shard.id(), position.chainMillis())
+            .getBaseDirectory(position.baseMillis());
+    if (!Files.isDirectory(base)) {
+      throw new IOException(
+          "its agent has written "
+              + base
+              + ", which this controller's host lacks; all hosts must share one archive");
+    }
+    return position;
+  }
+
+  private Map<Integer, ArchiveCalls.Point> createShardPoints(String name)
       throws IOException, InterruptedException {
     long pauseId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     // After a failure, the first commit that has waited long enough ends its shard's pause.
     runOnShards(
-        archiver -> {
-          archiver.getSource().pauseCommits(pauseId);
+        session -> {
+          session.pauseCommits(pauseId);
           return true;
         });
-    return runOnShards(archiver -> archiver.getSource().createRestorePoint(name, pauseId));
+    return runOnShards(session -> session.createRestorePoint(name, pauseId));
   }
 
   /** The archived configuration can lack an ID server that runs, or give it another number. */
@@ -160,10 +194,10 @@ final class ClusterArchiver implements AutoCloseable {
         .orElse(0);
   }
 
-  private void updateArchivers(RoutingTable routing) {
-    for (ShardInfo shard : List.copyOf(archivers.keySet())) {
+  private void updateSessions(RoutingTable routing) {
+    for (ShardInfo shard : List.copyOf(sessions.keySet())) {
       if (!routing.shards().contains(shard)) {
-        Objects.requireNonNull(archivers.remove(shard)).close();
+        Objects.requireNonNull(sessions.remove(shard)).close();
         // A round can have created the slot again since the removal dropped it.
         if (routing.shards().stream().noneMatch(other -> other.id() == shard.id())) {
           BackupSlots.tryDropSlot(config, shard);
@@ -172,7 +206,7 @@ final class ClusterArchiver implements AutoCloseable {
     }
     for (ShardInfo shard : routing.shards()) {
       if (shard.state() != ShardInfo.State.CREATING) {
-        archivers.computeIfAbsent(shard, _ -> new ShardArchiver(config, agents, shard));
+        sessions.computeIfAbsent(shard, _ -> new PointSession(config, shard));
       }
     }
   }
@@ -180,10 +214,10 @@ final class ClusterArchiver implements AutoCloseable {
   /** Runs {@code step} on all shards at once, and returns the results by shard ID. */
   private <T> Map<Integer, T> runOnShards(ShardStep<T> step)
       throws IOException, InterruptedException {
-    var futures = new HashMap<ShardArchiver, Future<T>>();
+    var futures = new HashMap<PointSession, Future<T>>();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (ShardArchiver archiver : archivers.values()) {
-        futures.put(archiver, executor.submit(() -> step.run(archiver)));
+      for (PointSession session : sessions.values()) {
+        futures.put(session, executor.submit(() -> step.run(session)));
       }
     }
     var results = new HashMap<Integer, T>();
@@ -193,8 +227,13 @@ final class ClusterArchiver implements AutoCloseable {
       try {
         results.put(shard.id(), entry.getValue().get());
       } catch (ExecutionException e) {
-        entry.getKey().disconnect();
-        failure = new IOException("cannot archive " + shard.name() + ": " + e.getCause());
+        entry.getKey().close();
+        failure =
+            new IOException(
+                "cannot archive "
+                    + shard.name()
+                    + ": "
+                    + Objects.requireNonNull(e.getCause()).getMessage());
       }
     }
     if (failure != null) {

@@ -21,7 +21,6 @@ import java.util.function.Function;
 /** Concurrent control calls to the agents. A shard that does not answer is absent from a result. */
 public final class AgentClient {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration SERVING_CHECK_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
 
   private final ControlClient client;
@@ -64,18 +63,9 @@ public final class AgentClient {
         .join();
   }
 
-  /** Tests whether the agent of {@code shard} has activated it. Returns false after a timeout. */
-  public boolean fetchIsServing(ShardInfo shard) {
-    return client
-        .callAsync(
-            getAgentAddress(shard),
-            LoadReport.METHOD,
-            new Empty(),
-            LoadReport.class,
-            SERVING_CHECK_TIMEOUT)
-        .thenApply(reply -> reply.loadByShard().containsKey(shard.id()))
-        .exceptionally(_ -> false)
-        .join();
+  /** Blocks for a call that copies the shard's WAL to the backup archive. */
+  public <R> R callArchiver(ShardInfo shard, String method, Object request, Class<R> replyType) {
+    return client.call(getAgentAddress(shard), method, request, replyType, COMMAND_TIMEOUT);
   }
 
   /** Returns the old open transactions by shard ID. */

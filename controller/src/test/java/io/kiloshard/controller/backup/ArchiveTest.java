@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.backup.WalPosition;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.routing.RoutingTable;
@@ -53,14 +54,13 @@ class ArchiveTest {
     assertThat(archive.listPoints()).containsExactly(2L, 3L);
   }
 
-  private static RestorePoint createPoint(
-      long timeMillis, Map<Integer, RestorePoint.Position> positions) {
+  private static RestorePoint createPoint(long timeMillis, Map<Integer, WalPosition> positions) {
     RoutingTable table =
         RoutingTable.createInitial(List.of(ShardInfo.createInitial(0, "shard-0", "", List.of())));
     return new RestorePoint(1, "point", timeMillis, table, MovePlan.EMPTY, 0, positions);
   }
 
-  private static RestorePoint.Position createPosition(long chainMillis) {
-    return new RestorePoint.Position(chainMillis, chainMillis, 0, "", 0, 0);
+  private static WalPosition createPosition(long chainMillis) {
+    return new WalPosition(chainMillis, chainMillis, 0, "", 0, 0);
   }
 }

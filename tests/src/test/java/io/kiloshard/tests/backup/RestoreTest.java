@@ -19,10 +19,10 @@ import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.EmptyCluster;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.File;
 import java.io.IOException;
-import java.util.Objects;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,7 +32,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -323,7 +325,8 @@ class RestoreTest {
     int maxFileCount = 0;
     while (!restore.isDone()) {
       for (File attempt : listFiles(staging)) {
-        maxFileCount = Math.max(maxFileCount, listFiles(new File(attempt, "shard-0/pg_wal")).length);
+        maxFileCount =
+            Math.max(maxFileCount, listFiles(new File(attempt, "shard-0/pg_wal")).length);
       }
       Thread.sleep(10);
     }
@@ -334,6 +337,42 @@ class RestoreTest {
 
   private static File[] listFiles(File parent) {
     return Objects.requireNonNullElse(parent.listFiles(), new File[0]);
+  }
+
+  @Test
+  void agentContinuesAnArchiveOfTheEarlierLayoutWithoutAController() throws Exception {
+    Path archive = directory.resolve("archive");
+    try (TestCluster cluster = startCluster();
+        Connection shard = cluster.openShardConnection("shard-0")) {
+      cluster.runCommand("backup", "create", "--to=" + archive);
+      List<String> controllerNames =
+          cluster.getConfig().getNodes(Role.CONTROLLER).stream().map(NodeConfig::name).toList();
+      controllerNames.forEach(cluster::stopNode);
+      cluster.stopNode("agent-0");
+      // Commit 32eb72d9 kept all segments in the directory "wal".
+      for (Path file : findFiles(archive, "[0-9A-F]{24}.*")) {
+        Files.move(file, file.getParent().resolveSibling(file.getFileName()));
+      }
+      cluster.startNode("agent-0");
+      executeSql(shard, "SELECT pg_switch_wal()", "CHECKPOINT");
+      String segmentName = Sql.queryString(shard, "SELECT pg_walfile_name(pg_current_wal_lsn())");
+
+      Polling.waitUntil(
+          "the new segment is archived", () -> !findFiles(archive, segmentName).isEmpty());
+
+      int pointCount = listPoints(archive).size();
+      cluster.startNode(controllerNames.getFirst());
+      Polling.waitUntil("there is a new point", () -> listPoints(archive).size() > pointCount);
+    }
+    assertThat(findFiles(archive, "base-\\d+")).hasSize(1);
+    CommandResult restore = tryRestore(archive, "restored");
+    assertThat(restore.exitCode()).as(restore.toString()).isZero();
+  }
+
+  private static List<Path> findFiles(Path archive, String namePattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(archive)) {
+      return paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
-package io.kiloshard.controller.backup;
+package io.kiloshard.agent.backup;
 
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.backup.ArchiveFiles;
+import io.kiloshard.core.backup.WalChain;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
@@ -24,7 +27,7 @@ final class BaseBackup {
   private static final Logger LOG = LoggerFactory.getLogger(BaseBackup.class);
   private static final String PARTIAL_PREFIX = "partial-";
 
-  /** Limits the load on the archive's disk and on hosts with many shards. */
+  /** Limits the load on a host with many shards. */
   private static final Semaphore PERMITS = new Semaphore(4);
 
   private final WalChain chain;
@@ -34,14 +37,18 @@ final class BaseBackup {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private final Thread thread;
 
-  /** Starts a backup of {@code server}, whose WAL on {@code timeline} continues {@code chain}. */
-  BaseBackup(ClusterConfig config, Address server, int timeline, WalChain chain, long baseMillis) {
+  /** Starts a backup of the primary, whose WAL on {@code timeline} continues {@code chain}. */
+  BaseBackup(ShardRuntime runtime, int timeline, WalChain chain, long baseMillis) {
     this.chain = chain;
     this.baseMillis = baseMillis;
     this.timeline = timeline;
     directory = chain.directory().resolve(PARTIAL_PREFIX + System.currentTimeMillis());
-    thread = Thread.ofVirtual().name("base-backup").unstarted(() -> runBackup(config, server));
-    thread.start();
+    thread =
+        runtime.startThread(
+            "base-backup",
+            () ->
+                runBackup(
+                    runtime.getAgent().getConfig(), runtime.getInfo().getPrimaryNode().address()));
   }
 
   boolean isDone() {
@@ -70,7 +77,7 @@ final class BaseBackup {
     try {
       PERMITS.acquire();
       try {
-        for (long millis : Archive.listNumbers(chain.directory(), PARTIAL_PREFIX)) {
+        for (long millis : ArchiveFiles.listNumbers(chain.directory(), PARTIAL_PREFIX)) {
           DurableFiles.deleteTree(chain.directory().resolve(PARTIAL_PREFIX + millis));
         }
         runProcess(createProcess(config, server));

@@ -1,4 +1,4 @@
-package io.kiloshard.controller.backup;
+package io.kiloshard.core.backup;
 
 import java.util.Collection;
 import java.util.NavigableMap;

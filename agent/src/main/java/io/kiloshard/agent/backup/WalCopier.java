@@ -1,5 +1,8 @@
-package io.kiloshard.controller.backup;
+package io.kiloshard.agent.backup;
 
+import io.kiloshard.core.backup.WalChain;
+import io.kiloshard.core.backup.WalPosition;
+import io.kiloshard.core.backup.WalSegment;
 import io.kiloshard.core.file.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -9,6 +12,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /** Appends a primary's WAL to a {@link WalChain}. Not thread-safe. */
@@ -28,9 +32,9 @@ final class WalCopier {
     this.source = source;
     this.chain = chain;
     segment = source.getSegmentBefore(endLsn);
-    var segments = chain.listSegments(segment.size(), Integer.MAX_VALUE);
-    if (!segments.isEmpty()) {
-      segment = segments.lastEntry().getValue();
+    Optional<WalSegment> last = chain.findLastSegment(segment.size());
+    if (last.isPresent()) {
+      segment = last.get();
       byteCount = (int) Files.size(chain.getFile(segment));
     }
   }
@@ -69,14 +73,15 @@ final class WalCopier {
       }
       appendBytes((int) Math.min(segment.size(), endLsn - segment.getStartLsn()));
     }
+    DurableFiles.syncPath(chain.getSubdirectory(segment));
     DurableFiles.syncPath(chain.getWalDirectory());
     source.advanceSlot(segment);
     return true;
   }
 
   /** Describes the end of the last copy. */
-  RestorePoint.Position getPosition(long baseMillis) throws IOException {
-    return new RestorePoint.Position(
+  WalPosition getPosition(long baseMillis) throws IOException {
+    return new WalPosition(
         chain.getMillis(),
         baseMillis,
         segment.size(),
@@ -101,6 +106,9 @@ final class WalCopier {
   }
 
   private void appendBytes(int newByteCount) throws IOException, SQLException {
+    if (Files.notExists(chain.getSubdirectory(segment))) {
+      Files.createDirectory(chain.getSubdirectory(segment));
+    }
     try (var file = new RandomAccessFile(chain.getFile(segment).toFile(), "rw")) {
       file.seek(byteCount);
       for (int offset = byteCount; offset < newByteCount; offset += MAX_READ_BYTES) {
