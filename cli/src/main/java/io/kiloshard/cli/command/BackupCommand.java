@@ -7,6 +7,7 @@ import io.kiloshard.controller.backup.BackupService;
 import io.kiloshard.controller.backup.BackupState;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.DurationSyntax;
 import io.kiloshard.core.rpc.Empty;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,17 +33,28 @@ final class BackupCommand {
   /** {@code create} fails once every attempt has failed for this long. */
   private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration MAX_DURATION = Duration.ofDays(36_500);
+
   private static final String TIME_FORMAT = "a time with its zone, such as 2027-01-31T14:05:00Z";
 
   @Command(name = "create", description = "Take a consistent backup, and archive WAL from now on.")
   void createBackup(
       @Option(names = "--to", required = true, paramLabel = "DIR", description = "The archive.")
           Path directory,
+      @Option(names = "--base-interval", paramLabel = "DURATION", description = "Time between base backups, such as 12h; 0 for none (default: unchanged, or 1d in a new archive).")
+      @Nullable String baseInterval,
+      @Option(names = "--retention", paramLabel = "DURATION", description = "How long to keep restore points; 0 for no limit (default: unchanged, or 7d in a new archive).")
+      @Nullable String retention,
       @Mixin ClusterOptions options)
       throws IOException, InterruptedException {
+    var request = new BackupService.Request(
+        directory.toAbsolutePath().normalize().toString(),
+        parseDuration("--base-interval", baseInterval),
+        parseDuration("--retention", retention));
     try (AdminJob job = AdminJob.connect(options)) {
-      long requestMillis =
-          sendRequest(job, directory.toAbsolutePath().normalize().toString()).requestMillis();
+      BackupService.Acceptance acceptance = sendRequest(job, request);
+      long requestMillis = acceptance.requestMillis();
+      options.getProgressOutput().println(acceptance.schedule().formatSummary());
       options.getProgressOutput().println("Taking a base backup of every shard");
       long successNanos = System.nanoTime();
       BackupState state = BackupState.NONE;
@@ -66,7 +78,7 @@ final class BackupCommand {
   @Command(name = "stop", description = "Stop archiving. The archive stays.")
   void stopArchiving(@Mixin ClusterOptions options) throws IOException, InterruptedException {
     try (AdminJob job = AdminJob.connect(options)) {
-      sendRequest(job, null);
+      sendRequest(job, new BackupService.Request(null, null, null));
     }
   }
 
@@ -170,11 +182,23 @@ final class BackupCommand {
     Path directory;
   }
 
-  private static BackupState sendRequest(AdminJob job, @Nullable String directory)
+  private static BackupService.Acceptance sendRequest(AdminJob job, BackupService.Request request)
       throws InterruptedException {
-    return job.getController()
-        .call(
-            BackupService.REQUEST_METHOD, new BackupService.Request(directory), BackupState.class);
+    return job.getController().call(BackupService.REQUEST_METHOD, request, BackupService.Acceptance.class);
+  }
+
+  /** Returns milliseconds. A number needs a unit, since a wrong guess would delete backups. */
+  private static @Nullable Long parseDuration(String option, @Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    String value = text.strip().toLowerCase(Locale.ROOT);
+    long millis = DurationSyntax.parseDuration(value, "ms").orElse(-1);
+    if (!value.equals("0") && (millis < 1000 || millis > MAX_DURATION.toMillis() || !value.matches(".*[a-z]"))) {
+      throw new IllegalArgumentException(
+          "%s must be 0, or from 1s to %dd with the unit s, min, h or d, not '%s'".formatted(option, MAX_DURATION.toDays(), text));
+    }
+    return millis;
   }
 
   private static long findPoint(Archive archive, Source source, @Nullable String time)

@@ -40,6 +40,7 @@ import java.util.zip.GZIPOutputStream;
  */
 public final class Archive {
   private static final String LOCATIONS_FILE_NAME = "locations.json";
+  private static final String SCHEDULE_FILE_NAME = "schedule.json";
   private static final String POINT_PREFIX = "point-";
 
   private final Path directory;
@@ -70,7 +71,7 @@ public final class Archive {
   }
 
   /** Creates an archive in an empty or absent directory, or accepts that of the same cluster. */
-  static synchronized void create(Path directory, ClusterConfig config) throws IOException {
+  static synchronized Archive create(Path directory, ClusterConfig config) throws IOException {
     var archive = new Archive(Files.createDirectories(directory));
     if (archive.isEmpty()) {
       var ownerOnly =
@@ -79,11 +80,12 @@ public final class Archive {
         Files.deleteIfExists(child);
         Files.createDirectory(child, ownerOnly);
       }
+      archive.writeSchedule(BackupSchedule.DEFAULT);
       archive.writeConfig(config);
     } else if (Files.notExists(directory.resolve(CONFIG_FILE_NAME))) {
       throw new IOException(directory + " is neither empty nor a backup");
     }
-    openForCluster(directory, config);
+    return openForCluster(directory, config);
   }
 
   /** Ignores what a failed or interrupted {@link #create} has left. */
@@ -91,6 +93,7 @@ public final class Archive {
     for (String name : listNames(directory)) {
       Path child = directory.resolve(name);
       if (!name.equals("lost+found")
+          && !name.contains(SCHEDULE_FILE_NAME)
           && !name.startsWith("." + CONFIG_FILE_NAME)
           && !(listSubdirectories().contains(child) && listNames(child).isEmpty())) {
         return false;
@@ -190,6 +193,21 @@ public final class Archive {
     }
   }
 
+  void writeSchedule(BackupSchedule schedule) throws IOException {
+    DurableFiles.writeAtomically(directory.resolve(SCHEDULE_FILE_NAME), Json.encode(schedule));
+  }
+
+  BackupSchedule readSchedule() throws IOException {
+    Path file = directory.resolve(SCHEDULE_FILE_NAME);
+    try {
+      return Files.notExists(file)
+          ? BackupSchedule.MANUAL
+          : Json.MAPPER.readValue(Files.readAllBytes(file), BackupSchedule.class);
+    } catch (JsonProcessingException e) {
+      throw new IOException(file + " is damaged; delete it, and set the schedule with 'backup create'", e);
+    }
+  }
+
   /** Returns the times of the restore points, in milliseconds. */
   public NavigableSet<Long> listPoints() throws IOException {
     return listNumbers(getPointDirectory(), POINT_PREFIX);
@@ -237,7 +255,7 @@ public final class Archive {
       DurableFiles.deleteTree(new ShardArchive(directory, shardId).getDirectory());
     }
     for (long pointMillis : oldPoints) {
-      Files.delete(getPointFile(pointMillis));
+      Files.deleteIfExists(getPointFile(pointMillis));
     }
     DurableFiles.syncPath(getPointDirectory());
     for (var entry : oldest.shards().entrySet()) {

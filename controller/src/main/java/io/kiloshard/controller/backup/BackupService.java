@@ -39,8 +39,19 @@ public final class BackupService {
   /** How often the leader looks for a new request. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** Takes base backups into {@code directory} and archives there. Null ends archiving. */
-  public record Request(@Nullable String directory) {}
+  private static final Duration PRUNE_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** An archive is pruned this many times within its retention time. */
+  private static final int PRUNE_COUNT_PER_RETENTION = 100;
+
+  /**
+   * Takes base backups into {@code directory} and archives there. Null ends archiving. The other
+   * values replace those of the archive's {@link BackupSchedule}, unless they are null.
+   */
+  public record Request(@Nullable String directory, @Nullable Long baseIntervalMillis, @Nullable Long retentionMillis) {}
+
+  /** The reply to a {@link Request}. */
+  public record Acceptance(long requestMillis, BackupSchedule schedule) {}
 
   private final ClusterConfig config;
   private final Path configFile;
@@ -86,8 +97,11 @@ public final class BackupService {
 
   /** Runs until this thread is interrupted. */
   public void runAsLeader() {
+    Thread pruner = new PeriodicTask(PRUNE_POLL_INTERVAL, new Pruner()::pruneIfDue).startThread("backup-pruner");
     try (var archiver = new ClusterArchiver(config, store, clusterState, agents)) {
       new PeriodicTask(POLL_INTERVAL, new Schedule(archiver)::runDueRound).run();
+    } finally {
+      pruner.interrupt();
     }
   }
 
@@ -109,17 +123,21 @@ public final class BackupService {
         : (System.currentTimeMillis() - sinceMillis) / 1e3;
   }
 
-  private BackupState acceptRequest(Request request) {
+  private Acceptance acceptRequest(Request request) {
+    BackupSchedule schedule = BackupSchedule.MANUAL;
     if (request.directory() != null) {
       try {
-        Archive.create(Path.of(request.directory()), readLatestConfig());
+        Archive archive = Archive.create(Path.of(request.directory()), readLatestConfig());
+        schedule = archive.readSchedule().withValues(request.baseIntervalMillis(), request.retentionMillis());
+        archive.writeSchedule(schedule);
       } catch (IOException e) {
         throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeFailure(e));
       }
     }
     store.createRecord(RECORD_PATH, BackupState.NONE);
-    return store.updateRecord(
+    BackupState accepted = store.updateRecord(
         RECORD_PATH, BackupState.class, state -> state.withRequest(request.directory()));
+    return new Acceptance(accepted.requestMillis(), schedule);
   }
 
   /**
@@ -145,6 +163,32 @@ public final class BackupService {
     return failure instanceof FileSystemException || failure.getMessage() == null
         ? failure.toString()
         : failure.getMessage();
+  }
+
+  /** Applies the retention time on a thread of its own, since a deletion can take minutes. */
+  private final class Pruner {
+    private long prunedRequestMillis;
+    private long nextPassNanos;
+
+    void pruneIfDue() throws IOException {
+      BackupState state = cachedState;
+      if (state.directory() == null
+          || (state.requestMillis() == prunedRequestMillis && System.nanoTime() - nextPassNanos < 0)) {
+        return;
+      }
+      Archive archive = Archive.openForCluster(Path.of(state.directory()), readLatestConfig());
+      BackupSchedule schedule = archive.readSchedule();
+      prunedRequestMillis = state.requestMillis();
+      nextPassNanos =
+          System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(schedule.retentionMillis() / PRUNE_COUNT_PER_RETENTION);
+      if (schedule.retentionMillis() > 0) {
+        Optional<Long> oldestMillis =
+            schedule.findOldestRetainedPoint(archive.listPoints(), config.getLong(Setting.BACKUP_POINT_INTERVAL_MILLIS));
+        if (oldestMillis.isPresent()) {
+          archive.deleteBefore(oldestMillis.get());
+        }
+      }
+    }
   }
 
   /** The state of one term as leader. */

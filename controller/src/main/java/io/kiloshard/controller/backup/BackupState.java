@@ -33,7 +33,8 @@ public record BackupState(
     return new BackupState(
         formatVersion,
         newDirectory,
-        Math.max(System.currentTimeMillis(), requestMillis + 1),
+        // The request must follow each scheduled base backup, also after a clock was ahead.
+        Math.max(System.currentTimeMillis(), Math.max(requestMillis, lastPointMillis) + 1),
         completedRequestMillis,
         Objects.equals(directory, newDirectory) ? lastPointMillis : 0,
         null);

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,10 +64,13 @@ final class ClusterArchiver implements AutoCloseable {
       throws IOException, InterruptedException {
     updateSessions(state.readFoundedTable());
     var request = new ArchiveCalls.Request(archive.getDirectory(), requestMillis);
+    BackupSchedule schedule = archive.readSchedule();
+    long nowMillis = System.currentTimeMillis();
     boolean hasBases =
         !runOnShards(
                 session -> {
-                  boolean hasBase = updateArchive(session.getShard(), request, requestMillis);
+                  ShardInfo shard = session.getShard();
+boolean hasBase = updateArchive(shard, request, schedule.computeBaseMillis(shard.id(), requestMillis, nowMillis));
                   session.preparePoint();
                   return hasBase;
                 })
@@ -214,7 +219,8 @@ final class ClusterArchiver implements AutoCloseable {
   /** Runs {@code step} on all shards at once, and returns the results by shard ID. */
   private <T> Map<Integer, T> runOnShards(ShardStep<T> step)
       throws IOException, InterruptedException {
-    var futures = new HashMap<PointSession, Future<T>>();
+    // The last failure is reported, which is that of the lowest shard ID.
+    var futures = new TreeMap<PointSession, Future<T>>(Comparator.comparingInt(session -> -session.getShard().id()));
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (PointSession session : sessions.values()) {
         futures.put(session, executor.submit(() -> step.run(session)));

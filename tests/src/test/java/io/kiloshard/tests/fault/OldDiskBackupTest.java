@@ -54,8 +54,6 @@ class OldDiskBackupTest {
   void takesNoPointWhileAShardWaitsForWitnesses() throws Exception {
     cluster.stopNode("agent-0");
     cluster.stopNode("agent-1");
-    // These servers have been checked, so their points need no agent.
-    waitForPoint();
     cluster.stopNode("shard-0");
     waitUntil("archiving fails", () -> getBackupError().contains("shard-0"));
     List<String> expectedPoints = listPoints();
@@ -67,7 +65,7 @@ class OldDiskBackupTest {
           "the agent has waited for 5 s",
           () -> cluster.readLog("agent-0").indexOf("shard-0 waits for shard-1", logOffset) >= 0);
 
-      assertThat(getBackupError()).contains("shard-0", "not being served");
+      assertThat(getBackupError()).contains("shard-0", "is not serving");
       assertThat(listPoints()).isEqualTo(expectedPoints);
     } finally {
       cluster.startNode("agent-1");
