@@ -1,18 +1,10 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.routing.LoopAddress;
-import io.kiloshard.core.routing.RoutingTable;
-import io.kiloshard.core.routing.ShardInfo;
-import io.kiloshard.core.rpc.RpcConnection;
-import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
-import io.kiloshard.pgwire.value.PartitionHashes;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -21,13 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +35,12 @@ public final class SharedPageService {
   private static final int MAX_WAITING_COUNT = 8192;
   private static final int MAX_RESTART_COUNT = 8;
 
+  /** One stall of this agent invalidates one attempt, and its backlog may invalidate another. */
+  private static final int BACKOFF_ATTEMPT_COUNT = 2;
+
+  /** Exceeds the attempts in which {@link RevocationBackoff} reaches its maximum. */
+  private static final int MAX_SUSPENDED_ATTEMPT_COUNT = 16;
+
   /** The time from which reads have found a shard without a lease after {@code expiryNanos}. */
   private record Lapse(long expiryNanos, long startNanos) {}
 
@@ -64,7 +58,7 @@ public final class SharedPageService {
   /** The time from which reads have found the leases inconsistent. */
   private @Nullable Long gapStartNanos;
 
-  SharedPageService(
+  public SharedPageService(
       EventLoop loop,
       long maxCacheBytes,
       MeterRegistry registry,
@@ -76,54 +70,11 @@ public final class SharedPageService {
     FunctionCounter.builder(
             "kiloshard.shared.page.change.batches", subscriber, ChangeSubscriber::getBatchCount)
         .register(registry);
-  }
-
-  public static SharedPageService create(
-      AgentContext agent, EventLoop loop, long maxCacheBytes, MeterRegistry registry) {
-    RpcSecurity security = RpcSecurity.from(agent.getConfig());
-    var network =
-        new ChangeSubscriber.Network() {
-          @Override
-          public List<LoopAddress> listAgents(int shardId) {
-            return agent
-                .getRoutingTable()
-                .findShard(shardId)
-                .map(this::listOwners)
-                .orElse(List.of());
-          }
-
-          @Override
-          public Set<LoopAddress> listAllAgents() {
-            return agent.getRoutingTable().shards().stream()
-                .flatMap(shard -> listOwners(shard).stream())
-                .collect(Collectors.toSet());
-          }
-
-          @Override
-          public void recordLoad(long partitionHash) {
-            agent.getCacheRequestCounts().incrementAndGet(Buckets.hashInteger(partitionHash));
-          }
-
-          @Override
-          public boolean receivesPages(long partitionHash) {
-            RoutingTable routing = agent.getRoutingTable();
-            return IntStream.of(
-                    Buckets.hashInteger(partitionHash),
-                    PartitionHashes.getEntryBucket(partitionHash))
-                .anyMatch(bucket -> agent.findShard(routing.owners()[bucket]) != null);
-          }
-
-          private List<LoopAddress> listOwners(ShardInfo shard) {
-            return LoopAddress.listOwners(shard, agent.getEventLoops().size());
-          }
-
-          @Override
-          public CompletableFuture<PublisherConnection> connect(LoopAddress address) {
-            return RpcConnection.connect(loop, address, security)
-                .thenApply(RpcPublisherConnection::new);
-          }
-        };
-    return new SharedPageService(loop, maxCacheBytes, registry, network);
+    FunctionCounter.builder(
+            "kiloshard.shared.page.confirmations",
+            subscriber.witnesses,
+            WitnessQuorum::getRequestCount)
+        .register(registry);
   }
 
   /** {@code origin} identifies the proxy's connection. */
@@ -155,7 +106,7 @@ public final class SharedPageService {
   private void startOrEnqueueRead(SharedPageRead read) {
     long nowNanos = loop.ticker().nanoTime();
     if (read.checkLeases(
-        nowNanos, shardId -> isLeaseAwaited(shardId, nowNanos - read.arrivalNanos))) {
+        nowNanos, shardId -> isLeaseAwaited(shardId, nowNanos - read.attemptNanos))) {
       ShardRequest.ReadPage leased = read.createLeasedRequest(nowNanos);
       LongSummaryStatistics versions = read.summarizeVersions(leased.group());
       boolean isConsistent =
@@ -239,7 +190,8 @@ public final class SharedPageService {
       pages.retainListing(read.request);
       sendReply(read, new ShardReply.PageDeclined(missingBuckets));
     } else {
-      pages.readPage(read, leased, reply -> finishRead(read, leased, reply));
+      long suspensionCount = subscriber.getSuspensionCount();
+      pages.readPage(read, leased, reply -> finishRead(read, leased, suspensionCount, reply));
     }
   }
 
@@ -249,7 +201,8 @@ public final class SharedPageService {
     }
   }
 
-  private void finishRead(SharedPageRead read, ShardRequest.ReadPage leased, ShardReply reply) {
+  private void finishRead(
+      SharedPageRead read, ShardRequest.ReadPage leased, long suspensionCount, ShardReply reply) {
     if (reply.isRedirect() && ++read.restartCount <= MAX_RESTART_COUNT) {
       startOrEnqueueRead(read);
       return;
@@ -265,15 +218,40 @@ public final class SharedPageService {
     if (format != null) {
       subscriber.recordRead(format);
     }
-    sendReply(
-        read,
-        read.areLeasesValid(leased.group(), loop.ticker().nanoTime())
-            ? page
-            : new ShardReply.Page(
-                page.rows(),
-                page.fetchedRowCount(),
-                0,
-                page.queriedShardIds(),
-                page.commitAgeNanos()));
+    if (!read.areLeasesValid(leased.group(), loop.ticker().nanoTime())) {
+      sendReply(read, markRejected(page));
+    } else if (read.hasSuspendedLease(leased.group())) {
+      repeatAttempt(read, page);
+    } else {
+      // Without a revocation, every write has waited for this agent while it read the page.
+      Deliveries.runAfter(
+          subscriber.awaitRevocations(),
+          () -> {
+            if (subscriber.getSuspensionCount() == suspensionCount) {
+              sendReply(read, page);
+            } else {
+              repeatAttempt(read, page);
+            }
+          });
+    }
+  }
+
+  private void repeatAttempt(SharedPageRead read, ShardReply.Page page) {
+    long nowNanos = loop.ticker().nanoTime();
+    if (read.suspendedAttemptCount >= BACKOFF_ATTEMPT_COUNT) {
+      subscriber.backoff.increaseTimeout(read.attemptNanos, nowNanos);
+    }
+    read.recordSuspendedAttempt(nowNanos);
+    if (read.suspendedAttemptCount < MAX_SUSPENDED_ATTEMPT_COUNT) {
+      startOrEnqueueRead(read);
+    } else {
+      sendReply(read, markRejected(page));
+    }
+  }
+
+  /** The proxy rejects a page during which a cross-shard write may have ended. */
+  private static ShardReply markRejected(ShardReply.Page page) {
+    return new ShardReply.Page(
+        page.rows(), page.fetchedRowCount(), 0, page.queriedShardIds(), page.commitAgeNanos());
   }
 }
