@@ -10,6 +10,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [isolation](isolation.md) | Fences, validation by age, and cuts on logical clocks. Retained snapshots fail at the user's commit rate |
 | [cluster-clock](cluster-clock.md) | Intervals from a quorum of ID servers, which store nothing. One wait rule covers nodes with and without a clock |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
+| [busy-listing-cuts](busy-listing-cuts.md) | A page that waits for commits is copied first, so that later ones stay out of it |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
 | [commit-protocol](commit-protocol.md) | The decision is stored on a participant, and the proxy stores nothing |
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
@@ -24,6 +25,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
 | [standby-rebuild](standby-rebuild.md) | The launcher spools WAL on the standby, and replays it offline until the slot suffices |
 | [stale-disk-detection](stale-disk-detection.md) | Commit counters, remembered by proxies, agents, ZooKeeper and partner shards |
+| [commit-log](commit-log.md) | One flush records the commits of all shards of an agent |
 | [metadata-start-gate](metadata-start-gate.md) | A ZooKeeper member votes only after it has caught up |
 | [internal-calls](internal-calls.md) | No secret passes through a client's backend |
 | [history-checker](history-checker.md) | `bench verify`, what it found, and what it misses |
@@ -54,6 +56,7 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [move-protocol](move-protocol.md) | Logical replication, with the source's release as the commit point |
 | [exact-moves](exact-moves.md) | Text under fixed settings, with checksums before the cutover |
+| [chunked-moves](chunked-moves.md) | Short snapshots over ranges of pages; changed rows of a partly copied table are copied again |
 | [copied-row-checks](copied-row-checks.md) | A copy suspends CHECK constraints inside its transaction |
 | [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the layout version |
 | [ddl-under-load](ddl-under-load.md) | A schema change invalidates only the plans and pages of its tables |
@@ -244,6 +247,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Ordinary statements of ORMs were refused](bugs/orm-statements-refused.md)
 - [An outer join lost its unmatched rows](bugs/outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bugs/overload-outlasts-slow-shard.md)
+- [A move failed after DROP ATTRIBUTE on a global index's key](bugs/dropped-attribute-stops-moves.md)
 - [`pg_restore --jobs` omitted a global index](bugs/parallel-restore-omits-global-index.md)
 - [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bugs/parse-uses-outdated-types.md)
 - [A busy agent reported too few CPUs](bugs/pinned-agent-reports-few-cpus.md)

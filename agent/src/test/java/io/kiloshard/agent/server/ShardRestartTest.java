@@ -11,12 +11,12 @@ import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.isolation.TimestampCeiling;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.schema.EpochFence;
 import io.kiloshard.agent.transaction.InheritedTransactions;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Effects;
@@ -416,7 +416,9 @@ class ShardRestartTest extends AgentFixture {
           insertItem(2);
           agent.stopAgent();
           // Only the counter remains as a witness, without the transaction IDs.
-          Files.delete(agent.getConfig().getNodeDirectory("agent-0").resolve("last-commits-0"));
+          Path directory = agent.getConfig().getNodeDirectory("agent-0");
+          Files.deleteIfExists(directory.resolve("commit-log-0"));
+          Files.delete(directory.resolve("commit-log-1"));
         });
     startAgentAndReconnect();
 
