@@ -91,7 +91,11 @@ public final class ArchiveService {
   private static boolean isServedMember(ShardRuntime runtime) {
     AgentContext agent = runtime.getAgent();
     return runtime.equals(agent.findShard(runtime.getShardId()))
-        && agent.getRoutingTable().findShard(runtime.getShardId()).filter(shard -> shard.state() != ShardInfo.State.CREATING).isPresent();
+        && agent
+            .getRoutingTable()
+            .findShard(runtime.getShardId())
+            .filter(shard -> shard.state() != ShardInfo.State.CREATING)
+            .isPresent();
   }
 
   /** {@code stored} is outdated while this agent cannot reach ZooKeeper. */

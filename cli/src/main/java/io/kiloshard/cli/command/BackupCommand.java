@@ -41,16 +41,25 @@ final class BackupCommand {
   void createBackup(
       @Option(names = "--to", required = true, paramLabel = "DIR", description = "The archive.")
           Path directory,
-      @Option(names = "--base-interval", paramLabel = "DURATION", description = "Time between base backups, such as 12h; 0 for none (default: unchanged, or 1d in a new archive).")
-      @Nullable String baseInterval,
-      @Option(names = "--retention", paramLabel = "DURATION", description = "How long to keep restore points; 0 for no limit (default: unchanged, or 7d in a new archive).")
-      @Nullable String retention,
+      @Option(
+              names = "--base-interval",
+              paramLabel = "DURATION",
+              description =
+                  "Time between base backups, such as 12h; 0 for none (default: unchanged, or 1d in a new archive).")
+          @Nullable String baseInterval,
+      @Option(
+              names = "--retention",
+              paramLabel = "DURATION",
+              description =
+                  "How long to keep restore points; 0 for no limit (default: unchanged, or 7d in a new archive).")
+          @Nullable String retention,
       @Mixin ClusterOptions options)
       throws IOException, InterruptedException {
-    var request = new BackupService.Request(
-        directory.toAbsolutePath().normalize().toString(),
-        parseDuration("--base-interval", baseInterval),
-        parseDuration("--retention", retention));
+    var request =
+        new BackupService.Request(
+            directory.toAbsolutePath().normalize().toString(),
+            parseDuration("--base-interval", baseInterval),
+            parseDuration("--retention", retention));
     try (AdminJob job = AdminJob.connect(options)) {
       BackupService.Acceptance acceptance = sendRequest(job, request);
       long requestMillis = acceptance.requestMillis();
@@ -184,7 +193,8 @@ final class BackupCommand {
 
   private static BackupService.Acceptance sendRequest(AdminJob job, BackupService.Request request)
       throws InterruptedException {
-    return job.getController().call(BackupService.REQUEST_METHOD, request, BackupService.Acceptance.class);
+    return job.getController()
+        .call(BackupService.REQUEST_METHOD, request, BackupService.Acceptance.class);
   }
 
   /** Returns milliseconds. A number needs a unit, since a wrong guess would delete backups. */
@@ -194,9 +204,11 @@ final class BackupCommand {
     }
     String value = text.strip().toLowerCase(Locale.ROOT);
     long millis = DurationSyntax.parseDuration(value, "ms").orElse(-1);
-    if (!value.equals("0") && (millis < 1000 || millis > MAX_DURATION.toMillis() || !value.matches(".*[a-z]"))) {
+    if (!value.equals("0")
+        && (millis < 1000 || millis > MAX_DURATION.toMillis() || !value.matches(".*[a-z]"))) {
       throw new IllegalArgumentException(
-          "%s must be 0, or from 1s to %dd with the unit s, min, h or d, not '%s'".formatted(option, MAX_DURATION.toDays(), text));
+          "%s must be 0, or from 1s to %dd with the unit s, min, h or d, not '%s'"
+              .formatted(option, MAX_DURATION.toDays(), text));
     }
     return millis;
   }

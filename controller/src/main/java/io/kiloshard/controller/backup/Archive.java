@@ -204,7 +204,8 @@ public final class Archive {
           ? BackupSchedule.MANUAL
           : Json.MAPPER.readValue(Files.readAllBytes(file), BackupSchedule.class);
     } catch (JsonProcessingException e) {
-      throw new IOException(file + " is damaged; delete it, and set the schedule with 'backup create'", e);
+      throw new IOException(
+          file + " is damaged; delete it, and set the schedule with 'backup create'", e);
     }
   }
 

@@ -20,7 +20,8 @@ public record BackupSchedule(int formatVersion, long baseIntervalMillis, long re
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887498949;
 
   static final BackupSchedule DEFAULT =
-      new BackupSchedule(FORMAT_VERSION, Duration.ofDays(1).toMillis(), Duration.ofDays(7).toMillis());
+      new BackupSchedule(
+          FORMAT_VERSION, Duration.ofDays(1).toMillis(), Duration.ofDays(7).toMillis());
 
   /** That of an archive which commit 32eb72d9 or an earlier one created. */
   static final BackupSchedule MANUAL = new BackupSchedule(FORMAT_VERSION, 0, 0);
@@ -69,7 +70,11 @@ public record BackupSchedule(int formatVersion, long baseIntervalMillis, long re
   public String formatSummary() {
     return "Scheduled base backups: %s; restore points are kept %s"
         .formatted(
-            baseIntervalMillis == 0 ? "none" : "every " + DurationSyntax.formatMillis(baseIntervalMillis),
-            retentionMillis == 0 ? "until 'backup prune'" : "for " + DurationSyntax.formatMillis(retentionMillis));
+            baseIntervalMillis == 0
+                ? "none"
+                : "every " + DurationSyntax.formatMillis(baseIntervalMillis),
+            retentionMillis == 0
+                ? "until 'backup prune'"
+                : "for " + DurationSyntax.formatMillis(retentionMillis));
   }
 }

@@ -48,7 +48,10 @@ public final class BackupService {
    * Takes base backups into {@code directory} and archives there. Null ends archiving. The other
    * values replace those of the archive's {@link BackupSchedule}, unless they are null.
    */
-  public record Request(@Nullable String directory, @Nullable Long baseIntervalMillis, @Nullable Long retentionMillis) {}
+  public record Request(
+      @Nullable String directory,
+      @Nullable Long baseIntervalMillis,
+      @Nullable Long retentionMillis) {}
 
   /** The reply to a {@link Request}. */
   public record Acceptance(long requestMillis, BackupSchedule schedule) {}
@@ -97,7 +100,9 @@ public final class BackupService {
 
   /** Runs until this thread is interrupted. */
   public void runAsLeader() {
-    Thread pruner = new PeriodicTask(PRUNE_POLL_INTERVAL, new Pruner()::pruneIfDue).startThread("backup-pruner");
+    Thread pruner =
+        new PeriodicTask(PRUNE_POLL_INTERVAL, new Pruner()::pruneIfDue)
+            .startThread("backup-pruner");
     try (var archiver = new ClusterArchiver(config, store, clusterState, agents)) {
       new PeriodicTask(POLL_INTERVAL, new Schedule(archiver)::runDueRound).run();
     } finally {
@@ -128,15 +133,19 @@ public final class BackupService {
     if (request.directory() != null) {
       try {
         Archive archive = Archive.create(Path.of(request.directory()), readLatestConfig());
-        schedule = archive.readSchedule().withValues(request.baseIntervalMillis(), request.retentionMillis());
+        schedule =
+            archive
+                .readSchedule()
+                .withValues(request.baseIntervalMillis(), request.retentionMillis());
         archive.writeSchedule(schedule);
       } catch (IOException e) {
         throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeFailure(e));
       }
     }
     store.createRecord(RECORD_PATH, BackupState.NONE);
-    BackupState accepted = store.updateRecord(
-        RECORD_PATH, BackupState.class, state -> state.withRequest(request.directory()));
+    BackupState accepted =
+        store.updateRecord(
+            RECORD_PATH, BackupState.class, state -> state.withRequest(request.directory()));
     return new Acceptance(accepted.requestMillis(), schedule);
   }
 
@@ -173,17 +182,21 @@ public final class BackupService {
     void pruneIfDue() throws IOException {
       BackupState state = cachedState;
       if (state.directory() == null
-          || (state.requestMillis() == prunedRequestMillis && System.nanoTime() - nextPassNanos < 0)) {
+          || (state.requestMillis() == prunedRequestMillis
+              && System.nanoTime() - nextPassNanos < 0)) {
         return;
       }
       Archive archive = Archive.openForCluster(Path.of(state.directory()), readLatestConfig());
       BackupSchedule schedule = archive.readSchedule();
       prunedRequestMillis = state.requestMillis();
       nextPassNanos =
-          System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(schedule.retentionMillis() / PRUNE_COUNT_PER_RETENTION);
+          System.nanoTime()
+              + TimeUnit.MILLISECONDS.toNanos(
+                  schedule.retentionMillis() / PRUNE_COUNT_PER_RETENTION);
       if (schedule.retentionMillis() > 0) {
         Optional<Long> oldestMillis =
-            schedule.findOldestRetainedPoint(archive.listPoints(), config.getLong(Setting.BACKUP_POINT_INTERVAL_MILLIS));
+            schedule.findOldestRetainedPoint(
+                archive.listPoints(), config.getLong(Setting.BACKUP_POINT_INTERVAL_MILLIS));
         if (oldestMillis.isPresent()) {
           archive.deleteBefore(oldestMillis.get());
         }

@@ -17,12 +17,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -70,7 +70,11 @@ final class ClusterArchiver implements AutoCloseable {
         !runOnShards(
                 session -> {
                   ShardInfo shard = session.getShard();
-boolean hasBase = updateArchive(shard, request, schedule.computeBaseMillis(shard.id(), requestMillis, nowMillis));
+                  boolean hasBase =
+                      updateArchive(
+                          shard,
+                          request,
+                          schedule.computeBaseMillis(shard.id(), requestMillis, nowMillis));
                   session.preparePoint();
                   return hasBase;
                 })
@@ -220,7 +224,9 @@ boolean hasBase = updateArchive(shard, request, schedule.computeBaseMillis(shard
   private <T> Map<Integer, T> runOnShards(ShardStep<T> step)
       throws IOException, InterruptedException {
     // The last failure is reported, which is that of the lowest shard ID.
-    var futures = new TreeMap<PointSession, Future<T>>(Comparator.comparingInt(session -> -session.getShard().id()));
+    var futures =
+        new TreeMap<PointSession, Future<T>>(
+            Comparator.comparingInt(session -> -session.getShard().id()));
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (PointSession session : sessions.values()) {
         futures.put(session, executor.submit(() -> step.run(session)));

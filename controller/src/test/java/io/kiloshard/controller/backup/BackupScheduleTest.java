@@ -13,16 +13,21 @@ class BackupScheduleTest {
   @Test
   void shardsTakeTheirBaseBackupsAtDifferentTimesOfEachInterval() {
     var dueMillis =
-        IntStream.range(0, 64).mapToObj(id -> SCHEDULE.computeBaseMillis(id, 5, 200_000)).sorted().toList();
+        IntStream.range(0, 64)
+            .mapToObj(id -> SCHEDULE.computeBaseMillis(id, 5, 200_000))
+            .sorted()
+            .toList();
 
     assertThat(dueMillis).allMatch(millis -> millis > 200_000 - 64_000 && millis <= 200_000);
-    assertThat(IntStream.range(1, 64)).allMatch(index -> dueMillis.get(index) - dueMillis.get(index - 1) > 400);
+    assertThat(IntStream.range(1, 64))
+        .allMatch(index -> dueMillis.get(index) - dueMillis.get(index - 1) > 400);
     assertThat(BackupSchedule.MANUAL.computeBaseMillis(3, 5, 200_000)).isEqualTo(5);
   }
 
   @Test
   void clockThatJumpsAheadDeletesNoHistory() {
-    var points = new TreeSet<>(LongStream.rangeClosed(1, 30).map(index -> index * 100).boxed().toList());
+    var points =
+        new TreeSet<>(LongStream.rangeClosed(1, 30).map(index -> index * 100).boxed().toList());
     assertThat(SCHEDULE.findOldestRetainedPoint(points, 100)).contains(2000L);
 
     points.add(1_000_000L);

@@ -380,7 +380,8 @@ class RestoreTest {
     Path archive = directory.resolve("archive");
     try (TestCluster cluster = startCluster()) {
       String[] create = {"backup", "create", "--to=" + archive};
-      assertThat(cluster.tryCommand("backup", "create", create[2], "--retention=7000").errorOutput())
+      assertThat(
+              cluster.tryCommand("backup", "create", create[2], "--retention=7000").errorOutput())
           .contains("--retention", "unit");
       assertThat(cluster.tryCommand(create).errorOutput()).contains("every 1d", "for 7d");
       // An archive of an earlier release gets no retention limit that its operator has not set.
@@ -390,13 +391,17 @@ class RestoreTest {
       cluster.runCommand("backup", "create", create[2], "--base-interval=3s", "--retention=2s");
 
       List<Path> firstBases = findFiles(archive, "base-\\d+");
-      Polling.waitUntil("the first base backups are deleted", () -> firstBases.stream().noneMatch(Files::exists));
+      Polling.waitUntil(
+          "the first base backups are deleted", () -> firstBases.stream().noneMatch(Files::exists));
     }
     NavigableSet<Long> points = listPoints(archive);
     assertThat(points.last() - points.first()).isGreaterThanOrEqualTo(2000);
     CommandResult restore =
         CommandResult.executeCommand(
-            "backup", "restore", "--from=" + archive, "--time=" + Instant.ofEpochMilli(points.first()),
+            "backup",
+            "restore",
+            "--from=" + archive,
+            "--time=" + Instant.ofEpochMilli(points.first()),
             "--data-dir=" + directory.resolve("restored"));
     assertThat(restore.exitCode()).as(restore.toString()).isZero();
   }
