@@ -276,7 +276,8 @@ final class JoinDistributor {
     var keys = new ArrayList<PartitionHash.Key>();
     for (int index :
         IntStream.range(0, operation.isUnionAll() ? 0 : block.getOutputs().size()).toArray()) {
-      PartitionHash hash = findHash(operands.stream().map(input -> new JoinKey(input, index)).toList());
+      PartitionHash hash =
+          findHash(operands.stream().map(input -> new JoinKey(input, index)).toList());
       if (hash != null) {
         keys.add(new PartitionHash.Key(index, hash));
       }
