@@ -5,6 +5,7 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.cli.local.RestoreStaging;
 import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.core.config.ConfigFile;
@@ -18,7 +19,9 @@ import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.EmptyCluster;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +32,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -284,6 +289,121 @@ class RestoreTest {
 
     assertThat(archive.resolve("shards/7")).doesNotExist();
     assertThat(listPoints(archive).first()).isEqualTo(firstMillis);
+  }
+
+  @Test
+  void restoreKeepsOnlyRecentSegmentsOnItsVolume() throws Exception {
+    int segmentCount = 60;
+    Path archive = directory.resolve("archive");
+    try (TestCluster cluster =
+            TestCluster.builder()
+                .withShards(1)
+                .withAgents(1)
+                .withProxies(1)
+                .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
+                .withPostgresParameter("max_wal_size", "16MB")
+                .withPostgresParameter("min_wal_size", "8MB")
+                .start();
+        Connection shard = cluster.openShardConnection("shard-0")) {
+      cluster.runCommand("backup", "create", "--to=" + archive);
+      for (int index = 0; index < segmentCount; index++) {
+        // The replay of the next segments takes long enough for a restartpoint.
+        executeSql(
+            shard,
+            "CREATE TABLE kiloshard.filler AS SELECT generate_series(1, 30000)",
+            "DROP TABLE kiloshard.filler",
+            "SELECT pg_switch_wal()",
+            "CHECKPOINT");
+      }
+      int pointCount = listPoints(archive).size();
+      Polling.waitUntil("there are new points", () -> listPoints(archive).size() > pointCount + 1);
+    }
+    File staging = directory.resolve("restored").resolve(RestoreStaging.DIRECTORY_NAME).toFile();
+    var restore = new FutureTask<>(() -> tryRestore(archive, "restored"));
+    Thread.startVirtualThread(restore);
+
+    int maxFileCount = 0;
+    while (!restore.isDone()) {
+      for (File attempt : listFiles(staging)) {
+        maxFileCount =
+            Math.max(maxFileCount, listFiles(new File(attempt, "shard-0/pg_wal")).length);
+      }
+      Thread.sleep(10);
+    }
+
+    assertThat(restore.get().exitCode()).as(restore.get().toString()).isZero();
+    assertThat(maxFileCount).isBetween(1, segmentCount - 1);
+  }
+
+  private static File[] listFiles(File parent) {
+    return Objects.requireNonNullElse(parent.listFiles(), new File[0]);
+  }
+
+  @Test
+  void agentContinuesAnArchiveOfTheEarlierLayoutWithoutAController() throws Exception {
+    Path archive = directory.resolve("archive");
+    try (TestCluster cluster = startCluster();
+        Connection shard = cluster.openShardConnection("shard-0")) {
+      cluster.runCommand("backup", "create", "--to=" + archive);
+      List<String> controllerNames =
+          cluster.getConfig().getNodes(Role.CONTROLLER).stream().map(NodeConfig::name).toList();
+      controllerNames.forEach(cluster::stopNode);
+      cluster.stopNode("agent-0");
+      // Commit 32eb72d9 kept all segments in the directory "wal".
+      for (Path file : findFiles(archive, "[0-9A-F]{24}.*")) {
+        Files.move(file, file.getParent().resolveSibling(file.getFileName()));
+      }
+      cluster.startNode("agent-0");
+      executeSql(shard, "SELECT pg_switch_wal()", "CHECKPOINT");
+      String segmentName = Sql.queryString(shard, "SELECT pg_walfile_name(pg_current_wal_lsn())");
+
+      Polling.waitUntil(
+          "the new segment is archived", () -> !findFiles(archive, segmentName).isEmpty());
+
+      int pointCount = listPoints(archive).size();
+      cluster.startNode(controllerNames.getFirst());
+      Polling.waitUntil("there is a new point", () -> listPoints(archive).size() > pointCount);
+    }
+    assertThat(findFiles(archive, "base-\\d+")).hasSize(1);
+    CommandResult restore = tryRestore(archive, "restored");
+    assertThat(restore.exitCode()).as(restore.toString()).isZero();
+  }
+
+  private static List<Path> findFiles(Path archive, String namePattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(archive)) {
+      return paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
+    }
+  }
+
+  @Test
+  void scheduleReplacesOldBaseBackupsAndPoints() throws Exception {
+    Path archive = directory.resolve("archive");
+    try (TestCluster cluster = startCluster()) {
+      String[] create = {"backup", "create", "--to=" + archive};
+      assertThat(
+              cluster.tryCommand("backup", "create", create[2], "--retention=7000").errorOutput())
+          .contains("--retention", "unit");
+      assertThat(cluster.tryCommand(create).errorOutput()).contains("every 1d", "for 7d");
+      // An archive of an earlier release gets no retention limit that its operator has not set.
+      Files.delete(archive.resolve("schedule.json"));
+      assertThat(cluster.tryCommand(create).errorOutput()).contains("none", "until 'backup prune'");
+
+      cluster.runCommand("backup", "create", create[2], "--base-interval=3s", "--retention=2s");
+
+      List<Path> firstBases = findFiles(archive, "base-\\d+");
+      Polling.waitUntil(
+          "the first base backups are deleted", () -> firstBases.stream().noneMatch(Files::exists));
+    }
+    NavigableSet<Long> points = listPoints(archive);
+    assertThat(points.last() - points.first()).isGreaterThanOrEqualTo(2000);
+    CommandResult restore =
+        CommandResult.executeCommand(
+            "backup",
+            "restore",
+            "--from=" + archive,
+            "--time=" + Instant.ofEpochMilli(points.first()),
+            "--data-dir=" + directory.resolve("restored"));
+    assertThat(restore.exitCode()).as(restore.toString()).isZero();
   }
 
   @Test
