@@ -1,5 +1,6 @@
 package io.kiloshard.protocol;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.clock.ReplyWait;
 import io.kiloshard.core.error.SqlException;
@@ -114,7 +115,7 @@ public final class ShardConnection {
         .call(
             FrameTypes.PROXY_REQUEST,
             output -> codec.encodeRequest(output.writeLong(clock.getLatest()), request),
-            this::receiveReply)
+            payload -> receiveReply(request, payload))
         .thenCompose(reply -> reply)
         .exceptionally(this::convertFailure);
   }
@@ -143,7 +144,7 @@ public final class ShardConnection {
             output ->
                 new ShardRequestCodec()
                     .encodeRequest(output.writeLong(clock.getLatest()), unsent.request()),
-            this::receiveReply,
+            payload -> receiveReply(unsent.request(), payload),
             () -> unsent.sent().complete(null))
         .thenCompose(received -> received)
         .exceptionally(failure -> createFailureReply(SqlException.from(failure)))
@@ -155,9 +156,13 @@ public final class ShardConnection {
   }
 
   /** Completes once the newest commit that the reply can reveal is in the past. */
-  private CompletableFuture<ShardReply> receiveReply(ByteBuf payload) {
+  private CompletableFuture<ShardReply> receiveReply(ShardRequest request, ByteBuf payload) {
     long delayNanos = ReplyWait.readFrom(payload).computeDelayNanos(clock);
-    ShardReply reply = ShardReplyCodec.decodeReply(payload);
+    // The agent has chosen the commits of such a page by a start time that was wrong.
+    ShardReply reply =
+        request instanceof ShardRequest.ReadPage page && clock.isContradicted(page.startTime())
+            ? new ShardReply.PageDeclined(BucketSet.EMPTY)
+            : ShardReplyCodec.decodeReply(payload);
     if (delayNanos == 0) {
       return CompletableFuture.completedFuture(reply);
     }

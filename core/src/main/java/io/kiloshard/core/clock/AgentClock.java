@@ -93,10 +93,12 @@ public final class AgentClock {
 
   /** Returns the wait of a reply that can reveal the commit at {@code timestamp}. */
   public ReplyWait computeReplyWait(long timestamp) {
-    if (timestamp <= passedTime) {
-      return ReplyWait.NONE;
-    }
     long earliest = clock.getEarliest();
+    int nanos = timestamp <= passedTime ? 0 : computeRemainingNanos(timestamp, earliest);
+    return new ReplyWait(timestamp, nanos, earliest);
+  }
+
+  private int computeRemainingNanos(long timestamp, long earliest) {
     long now = clock.readCounter();
     if (earliest == UNKNOWN || timestamp > earliest + 2 * MAX_WIDTH_NANOS) {
       clock.reportTimestamp(timestamp);
@@ -111,8 +113,6 @@ public final class AgentClock {
     }
     passedTime = earliest - 1;
     passedCounter = now;
-    return timestamp < earliest
-        ? ReplyWait.NONE
-        : new ReplyWait(timestamp, (int) Math.min(timestamp - earliest, MAX_WIDTH_NANOS) + 1);
+    return Math.clamp(timestamp + 1 - earliest, 0, (int) MAX_WIDTH_NANOS + 1);
   }
 }

@@ -31,6 +31,9 @@ public final class ClusterClock {
   private final AtomicLong highestTimestamp = new AtomicLong();
   private volatile ClockBounds bounds = ClockBounds.NONE;
 
+  /** A time that has shown this clock to be behind. The intervals before it may have been too. */
+  private volatile long contradictingTime;
+
   /** {@code counter} returns nanoseconds, at a rate within 0.1% of every source's counter. */
   public ClusterClock(LongSupplier counter, int sourceCount) {
     this.counter = counter;
@@ -69,6 +72,19 @@ public final class ClusterClock {
     return current.isValidAt(now) ? current.getLatest(now) - current.getEarliest(now) : -1;
   }
 
+  /** Gives up the clock for a while if another node has passed a time that this one has not. */
+  public void checkPeerTime(long peerEarliest) {
+    long latest = peerEarliest == UNKNOWN ? UNKNOWN : getLatest();
+    if (latest != UNKNOWN && peerEarliest > latest) {
+      distrustSources(peerEarliest);
+    }
+  }
+
+  /** Tests whether the counter may have been frozen before {@code interval} was read. */
+  public boolean isContradicted(TimeInterval interval) {
+    return interval.isKnown() && interval.latest() < contradictingTime;
+  }
+
   /** Makes sources that start, or that have started too low, continue above {@code timestamp}. */
   public void reportTimestamp(long timestamp) {
     highestTimestamp.accumulateAndGet(timestamp, Math::max);
@@ -102,8 +118,18 @@ public final class ClusterClock {
             .map(SourceSamples::getBounds)
             .toList();
     bounds = usable.size() < quorumSize ? ClockBounds.NONE : combineBounds(usable, now);
+    if (!isConsistent) {
+      contradictingTime = Math.max(contradictingTime, time);
+    }
     reportTimestamp(getLatest());
     return isConsistent;
+  }
+
+  private synchronized void distrustSources(long peerEarliest) {
+    long now = readCounter();
+    contradictingTime = Math.max(contradictingTime, peerEarliest);
+    bounds = ClockBounds.NONE;
+    sources.forEach(source -> source.distrust(now));
   }
 
   private ClockBounds combineBounds(List<ClockBounds> usable, long now) {

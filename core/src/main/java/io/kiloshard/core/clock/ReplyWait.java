@@ -8,12 +8,14 @@ import io.netty.buffer.ByteBuf;
  *
  * @param timestamp the newest commit that the reply can reveal
  * @param nanos after how long it has passed at the latest, by the agent's clock
+ * @param agentEarliest the agent's lower bound, if it has a clock, against which the proxy checks its own
  */
-public record ReplyWait(long timestamp, int nanos) {
-  public static final ReplyWait NONE = new ReplyWait(0, 0);
+public record ReplyWait(long timestamp, int nanos, long agentEarliest) {
+  public static final ReplyWait NONE = new ReplyWait(0, 0, ClusterClock.UNKNOWN);
 
   /** Returns the delay for a timer, or 0. Without a clock of its own, the agent's bound applies. */
   public long computeDelayNanos(ClusterClock clock) {
+    clock.checkPeerTime(agentEarliest);
     if (nanos == 0) {
       return 0;
     }
@@ -27,14 +29,15 @@ public record ReplyWait(long timestamp, int nanos) {
   }
 
   public void writeTo(ByteBuf output) {
-    output.writeInt(nanos);
+    output.writeLong(agentEarliest).writeInt(nanos);
     if (nanos != 0) {
       output.writeLong(timestamp);
     }
   }
 
   public static ReplyWait readFrom(ByteBuf input) {
+    long agentEarliest = input.readLong();
     int nanos = input.readInt();
-    return nanos == 0 ? NONE : new ReplyWait(input.readLong(), nanos);
+    return new ReplyWait(nanos == 0 ? 0 : input.readLong(), nanos, agentEarliest);
   }
 }

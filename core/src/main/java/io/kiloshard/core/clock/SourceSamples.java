@@ -34,11 +34,15 @@ final class SourceSamples {
         lower = Math.max(lower, earlierLower);
         upper = Math.min(upper, earlierUpper);
       } else {
-        distrustedUntil = received + DISTRUST_NANOS;
+        distrust(received);
       }
     }
     bounds = new ClockBounds(received, lower, upper, sent + EXPIRY_NANOS);
     return isConsistent;
+  }
+
+  void distrust(long now) {
+    distrustedUntil = now + DISTRUST_NANOS;
   }
 
   boolean isUsableAt(long now) {

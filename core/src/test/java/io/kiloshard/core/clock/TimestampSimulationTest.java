@@ -102,6 +102,30 @@ class TimestampSimulationTest {
     }
   }
 
+  @Test
+  void anAgentsTimeContradictsTheIntervalsOfAFrozenCounter() {
+    var hosts = new SimulatedHosts(1, 3, 0);
+    SimulatedHosts.Host proxy = hosts.new Host();
+    SimulatedHosts.Host agent = hosts.new Host();
+    hosts.runUntil(10 * SECOND);
+    TimeInterval healthy = TimeInterval.readClock(proxy.clock);
+    proxy.clock.checkPeerTime(agent.clock.getEarliest());
+    assertThat(healthy.isKnown()).isTrue();
+    assertThat(proxy.clock.isContradicted(healthy)).isFalse();
+
+    proxy.freeze(SECOND / 10);
+    hosts.runUntil(10 * SECOND + SECOND / 10);
+    TimeInterval frozen = TimeInterval.readClock(proxy.clock);
+    proxy.clock.checkPeerTime(agent.clock.getEarliest());
+    assertThat(proxy.clock.isContradicted(frozen)).isTrue();
+    assertThat(proxy.clock.getLatest()).isEqualTo(ClusterClock.UNKNOWN);
+
+    hosts.runUntil(13 * SECOND);
+    TimeInterval recovered = TimeInterval.readClock(proxy.clock);
+    assertThat(recovered.isKnown()).isTrue();
+    assertThat(proxy.clock.isContradicted(recovered)).isFalse();
+  }
+
   private static TimestampSimulation runSimulation(
       long seed, int sourceCount, Set<Fault> faults, Defect defect) {
     var simulation = new TimestampSimulation(seed, sourceCount, faults, defect);
