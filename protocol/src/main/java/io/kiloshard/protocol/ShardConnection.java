@@ -1,10 +1,10 @@
 package io.kiloshard.protocol;
 
-import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.clock.ReplyWait;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcException;
 import io.kiloshard.core.shard.ShardCall;

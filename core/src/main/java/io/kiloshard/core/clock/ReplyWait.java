@@ -8,7 +8,8 @@ import io.netty.buffer.ByteBuf;
  *
  * @param timestamp the newest commit that the reply can reveal
  * @param nanos after how long it has passed at the latest, by the agent's clock
- * @param agentEarliest the agent's lower bound, if it has a clock, against which the proxy checks its own
+ * @param agentEarliest the agent's lower bound, if it has a clock, against which the proxy checks
+ *     its own
  */
 public record ReplyWait(long timestamp, int nanos, long agentEarliest) {
   public static final ReplyWait NONE = new ReplyWait(0, 0, ClusterClock.UNKNOWN);
