@@ -28,9 +28,9 @@ final class ChooseExchangeOperator implements Operator {
   private static final long OVERFLOW_MEMORY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Well below the proxy's limit, work on all shards already beats a final query on one. */
-  private static final int LIMIT_TO_THRESHOLD_RATIO = 2;
+  private static final int LIMIT_TO_THRESHOLD_RATIO = 8;
 
-  /** An execution whose estimate was too low. */
+  /** An execution that exceeded the proxy's limit, with its estimate or else Long.MAX_VALUE. */
   private record Overflow(long estimatedBytes, long expiryNanos) {}
 
   private final QueryEngine engine;
@@ -59,22 +59,19 @@ final class ChooseExchangeOperator implements Operator {
               needsEstimate = isLarge;
               return isLarge
                   ? executeExchange(
-                      context, parameters, false, () -> input.execute(context, parameters))
+                          context, parameters, false, () -> input.execute(context, parameters))
+                      .thenApply(result -> recordSize(context, result))
                   : executeInput(context, parameters, byteCount);
             });
   }
 
   @Override
   public Explanation explain(ExplainContext context, Parameters parameters) {
-    long byteCount =
-        CompiledBinding.hasUnknownRows(parameters)
-            ? 0
-            : node.probes().stream()
-                .mapToLong(probe -> context.estimateBytes(probe, parameters))
-                .sum();
-    return (isLarge(byteCount) ? planExchange(context, parameters, false).orElse(input) : input)
-        .explain(context, parameters);
-  }
+if (CompiledBinding.hasUnknownRows(parameters)) { return input.explain(context, parameters); }
+boolean isLarge = isLarge(node.probes().stream().mapToLong(probe -> context.estimateBytes(probe, parameters)).sum());
+// EXPLAIN ANALYZE must not count a second estimate among the rows of a small execution.
+needsEstimate = isLarge;
+return (isLarge ? planExchange(context, parameters, false).orElse(input) : input).explain(context, parameters); }
 
   static CompletableFuture<Long> estimateBytes(
       QueryContext context, ShardQuery query, Parameters parameters) {
@@ -82,11 +79,27 @@ final class ChooseExchangeOperator implements Operator {
   }
 
   private boolean isLarge(long estimatedBytes) {
-    return estimatedBytes > engine.getMaxIntermediateBytes() / LIMIT_TO_THRESHOLD_RATIO
-        || lastOverflow
-            .filter(overflow -> Environment.getNanos() - overflow.expiryNanos() < 0)
+    return estimatedBytes > getThresholdBytes()
+        || findRecentOverflow()
             .filter(overflow -> estimatedBytes >= overflow.estimatedBytes())
             .isPresent();
+  }
+
+  private int getThresholdBytes() {
+    return engine.getMaxIntermediateBytes() / LIMIT_TO_THRESHOLD_RATIO;
+  }
+
+  private Optional<Overflow> findRecentOverflow() {
+    return lastOverflow.filter(overflow -> Environment.getNanos() - overflow.expiryNanos() < 0);
+  }
+
+  /** An estimate can be far too high, as for a table that has never been analyzed. */
+  private Result recordSize(QueryContext context, Result result) {
+    if (context.getGateway().getStatistics().getExchangedBytes() < getThresholdBytes()
+        && findRecentOverflow().isEmpty()) {
+      needsEstimate = false;
+    }
+    return result;
   }
 
   /** {@code estimatedBytes} is 0 without an estimate. */
@@ -100,12 +113,11 @@ final class ChooseExchangeOperator implements Operator {
                 return failedFuture(failure);
               }
               needsEstimate = true;
-              if (estimatedBytes > 0) {
-                lastOverflow =
-                    Optional.of(
-                        new Overflow(
-                            estimatedBytes, Environment.getNanos() + OVERFLOW_MEMORY_NANOS));
-              }
+              lastOverflow =
+                  Optional.of(
+                      new Overflow(
+                          estimatedBytes > 0 ? estimatedBytes : Long.MAX_VALUE,
+                          Environment.getNanos() + OVERFLOW_MEMORY_NANOS));
               return executeExchange(context, parameters, false, () -> failedFuture(failure));
             });
   }

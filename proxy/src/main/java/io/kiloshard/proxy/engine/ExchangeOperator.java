@@ -71,13 +71,24 @@ record ExchangeOperator(ExchangeNode node, ExchangeLimits limits) implements Ope
         switch (stage.distribution()) {
           case HASH -> "Repartition" + columns;
           case ROUND_ROBIN -> "Distribute" + columns;
-          case SINGLE -> "Broadcast" + columns;
+          case SINGLE -> (isBroadcast(stageIndex) ? "Broadcast" : "Gather") + columns;
           case RESULT -> node.sortKeys().isEmpty() ? "Result" : "Merge Sort";
         };
     if (!stage.range().equals(LimitClause.ALL)) {
       label += " (" + ScatterOperator.formatRange(resolver.resolveRange(stage.range())) + ")";
     }
     return Explanation.ofParent(label, new Explanation(location, details, List.of()));
+  }
+
+  /** Tests whether a stage that runs more than once reads the stage at {@code stageIndex}. */
+  private boolean isBroadcast(int stageIndex) {
+    return node.stages().stream()
+        .filter(stage -> stage.readsStage(stageIndex))
+        .map(ExchangeStage::variant)
+        .anyMatch(
+            variant ->
+                variant.query().statement().filteredSql() != null
+                    || variant.inputs().stream().anyMatch(ExchangeStage.Input::isPartitioned));
   }
 
   private static String formatParameters(ExchangeStage stage) {

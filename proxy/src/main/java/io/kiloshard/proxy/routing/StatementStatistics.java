@@ -12,6 +12,7 @@ public final class StatementStatistics {
   private final BitSet shardIds = new BitSet();
   private long rowCount;
   private int requestCount;
+  private long exchangedBytes;
   private List<String> stageSummaries = List.of();
 
   void recordReply(int shardId, int replyRowCount) {
@@ -41,12 +42,18 @@ public final class StatementStatistics {
     shardIds.clear();
     rowCount = 0;
     requestCount = 0;
+    exchangedBytes = 0;
     stageSummaries = List.of();
   }
 
   /** Records one line about a stage of an exchange that has ended. */
-  public void addStageSummary(String summary) {
+  public void addStage(String summary, long byteCount) {
+    exchangedBytes += byteCount;
     stageSummaries = Stream.concat(stageSummaries.stream(), Stream.of(summary)).toList();
+  }
+
+  public long getExchangedBytes() {
+    return exchangedBytes;
   }
 
   public List<String> getStageSummaries() {

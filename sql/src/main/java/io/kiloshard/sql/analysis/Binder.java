@@ -143,7 +143,7 @@ final class Binder {
       if (query.hasRowLimit()) {
         // The rows to be locked are identified by the primary keys of all joined tables.
         block.sources.forEach(
-            source -> source.getPrimaryKey().forEach(column -> column.isReferenced = true));
+            source -> source.getPrimaryKey().forEach(SourceColumn::markUsedImplicitly));
       }
     }
   }

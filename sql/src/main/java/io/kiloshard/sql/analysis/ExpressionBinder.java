@@ -107,7 +107,7 @@ final class ExpressionBinder {
     }
     Block block = scope.block();
     for (SourceColumn column : columns) {
-      column.isReferenced = true;
+      column.markUsedImplicitly();
       block.outputs.add(new Block.Output(column.name, new Term(null, column)));
     }
     if (isOpaque) {
@@ -307,7 +307,7 @@ final class ExpressionBinder {
     Scope owner = findOwner(qualifier, scope);
     Relation relation = owner.namespace().findRelation(qualifier);
     if (relation != null) {
-      relation.columns().forEach(column -> column.isReferenced = true);
+      relation.columns().forEach(SourceColumn::markUsedImplicitly);
       owner.namespace().markReadAsWhole(qualifier);
       owner.block().traits.add(Trait.INDIVISIBLE);
     }

@@ -224,7 +224,7 @@ final class FromBinder {
     }
     // The alias hides the joined tables, so its columns restrict none of them.
     both.sources().forEach(source -> source.isInAliasedJoin = true);
-    columns.forEach(column -> column.isReferenced = true);
+    columns.forEach(SourceColumn::markUsedImplicitly);
     List<String> names =
         both.isOpaque() ? List.of() : columns.stream().map(SourceColumn::getName).toList();
     List<SourceColumn> aliased =
@@ -240,7 +240,7 @@ final class FromBinder {
     var remaining = new ArrayList<>(left.appendNamespace(right).columns());
     List<String> names = join.usingColumns();
     if (join.isNatural() && (left.isOpaque() || right.isOpaque())) {
-      remaining.forEach(column -> column.isReferenced = true);
+      remaining.forEach(SourceColumn::markUsedImplicitly);
       return List.of();
     } else if (join.isNatural()) {
       names =
@@ -256,8 +256,8 @@ final class FromBinder {
           Objects.requireNonNullElse(Namespace.findColumn(left.columns(), name), computed);
       SourceColumn rightColumn =
           Objects.requireNonNullElse(Namespace.findColumn(right.columns(), name), computed);
-      leftColumn.isReferenced = true;
-      rightColumn.isReferenced = true;
+      leftColumn.markUsedImplicitly();
+      rightColumn.markUsedImplicitly();
       conditions.applyEquality(leftColumn, rightColumn);
       remaining.removeAll(List.of(leftColumn, rightColumn));
       columns.add(

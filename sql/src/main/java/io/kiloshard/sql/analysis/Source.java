@@ -197,6 +197,31 @@ public final class Source {
     return columns.stream().filter(column -> column.isReferenced).toList();
   }
 
+  /** Tests whether nothing but {@link #getFilters} uses {@code column}. */
+  public boolean isOnlyFiltered(SourceColumn column) {
+    return !column.isUsedImplicitly
+        && block.references.entrySet().stream()
+            .filter(reference -> reference.getValue() == column)
+            .allMatch(
+                reference ->
+                    filters.stream().anyMatch(filter -> filter.span().contains(reference.getKey())))
+        && lookups.stream().noneMatch(lookup -> lookup.column() == column)
+        && column.key == null;
+  }
+
+  /** Returns the filters that use a column that passes {@link #isOnlyFiltered}. */
+  public List<Expression> listFiltersOfUnusedColumns() {
+    return filters.stream()
+        .filter(
+            filter ->
+                filter.containsMatch(
+                    node -> {
+                      SourceColumn column = block.findColumn(node);
+                      return column != null && isOnlyFiltered(column);
+                    }))
+        .toList();
+  }
+
   /** Returns the table's referenced columns, without the common types that have no equality. */
   public List<SourceColumn> getGroupableColumns() {
     List<Column> declared = requireNonNull(table).columns();

@@ -18,11 +18,18 @@ public final class SourceColumn {
   final String sql;
   @Nullable Key key;
   boolean isReferenced;
+  boolean isUsedImplicitly;
 
   SourceColumn(@Nullable Source source, String name, String sql) {
     this.source = source;
     this.name = name;
     this.sql = sql;
+  }
+
+  /** Records a use that has no reference of its own, as by a star or by USING. */
+  void markUsedImplicitly() {
+    isReferenced = true;
+    isUsedImplicitly = true;
   }
 
   /** Returns null for a column that a join computes, or whose origin is unknown. */

@@ -179,7 +179,6 @@ final class DistributedPlanner {
             .filter(
                 step ->
                     plan.prefix() == null
-                        && !step.isLookup()
                         && step.query().buckets().equals(BucketConstraint.ALL)
                         && step.merge() != null
                         && !step.merge().range().hasLimit())

@@ -52,6 +52,10 @@ final class ExchangeGraph {
     keyFilters.put(rows.firstParameterIndex(), filter);
   }
 
+  boolean hasKeyFilter(Intermediate rows) {
+    return keyFilters.containsKey(rows.firstParameterIndex());
+  }
+
   ExchangeNode createNode(DistributedPlan plan) {
     List<Intermediate> intermediates = listUsedResults(plan);
     var stages = new ArrayList<ExchangeStage>();

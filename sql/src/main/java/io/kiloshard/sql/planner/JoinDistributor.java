@@ -34,6 +34,9 @@ final class JoinDistributor {
   /** A key filter pays if the partner is this much smaller than the rows that it filters. */
   private static final int MIN_FILTER_RATIO = 8;
 
+  /** A whole table usually has a match for every row that refers to it. */
+  private static final int MIN_WHOLE_TABLE_FILTER_RATIO = 256;
+
   /** The inputs that share a partitioning. Without keys, the one input is spread evenly. */
   record Repartition(List<JoinInput> inputs, List<JoinKey> keys) {
     static Repartition ofKeys(List<JoinKey> keys) {
@@ -410,8 +413,16 @@ final class JoinDistributor {
                         .getBuilder()
                         .rewriteQuery(
                             rows.step().query(), sql -> "SELECT * FROM (" + sql + suffix));
+    boolean isWholeTable =
+        keyed == null
+            && leader.subquery() == null
+            && requireNonNull(leader.source()).formatFilters(planner.getSql()).isEmpty()
+            && !planner.getExchange().hasKeyFilter(partner);
     long maxPartnerBytes =
-        Math.min(sizes.estimateBytes(input) / MIN_FILTER_RATIO, sizes.getMaxBroadcastBytes());
+        Math.min(
+            sizes.estimateBytes(input)
+                / (isWholeTable ? MIN_WHOLE_TABLE_FILTER_RATIO : MIN_FILTER_RATIO),
+            sizes.getMaxBroadcastBytes());
     planner
         .getExchange()
         .setKeyFilter(rows, new ExchangeGraph.KeyFilter(step, partner, maxPartnerBytes));

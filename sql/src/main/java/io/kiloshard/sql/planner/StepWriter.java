@@ -122,6 +122,11 @@ record StepWriter(
       splicer.replaceSpan(span, planner.renderFunctionRows(function));
     } else if (!anchor.coversSource(source)) {
       splicer.replaceSpan(span, planner.getFetcher().renderFetchedTable(source, anchor));
+      if (planner.usesExchange()) {
+        source
+            .listFiltersOfUnusedColumns()
+            .forEach(filter -> splicer.replaceSpan(filter.span(), "true"));
+      }
       if (block.groupsByPrimaryKey(source)) {
         // An intermediate result has no primary key, so the dependent columns must be grouped too.
         int groupByEnd = requireNonNull(requireNonNull(block.getSelect()).groupBySpan()).end();

@@ -108,6 +108,20 @@ final class TableFetcher {
     return columns.isEmpty() ? List.of("1") : columns.stream().map(SourceColumn::getSql).toList();
   }
 
+  /** A column that only the table's conditions use becomes a NULL of its type. */
+  private static List<String> listExchangedColumns(Source table) {
+    List<SourceColumn> columns = table.getReferencedColumns();
+    return columns.isEmpty()
+        ? listColumns(table)
+        : columns.stream()
+            .map(
+                column ->
+                    table.isOnlyFiltered(column)
+                        ? "CASE WHEN false THEN " + column.getSql() + " END"
+                        : column.getSql())
+            .toList();
+  }
+
   private Step createScatter(Source table) {
     return planner
         .getBuilder()
@@ -259,7 +273,8 @@ final class TableFetcher {
       where.add(table.formatBucketFilter(filterParameter));
     }
     return (table.ignoresDuplicates() ? "SELECT DISTINCT " : "SELECT ")
-        + String.join(", ", listColumns(table))
+        + String.join(
+            ", ", planner.usesExchange() ? listExchangedColumns(table) : listColumns(table))
         + " FROM "
         + table.getItem().span().getText(sql)
         + where;

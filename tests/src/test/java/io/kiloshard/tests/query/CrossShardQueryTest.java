@@ -96,6 +96,26 @@ class CrossShardQueryTest {
   }
 
   @Test
+  void correlatedSubqueryReadsOnlyTheFirstRowsOfEachKey() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE INDEX ON events (kind, id)",
+        "CREATE TABLE watched (kind int PRIMARY KEY) WITH (reference = true)",
+        "INSERT INTO watched VALUES (1), (2), (50)");
+    String sql =
+        "SELECT e.id FROM watched w, LATERAL (SELECT * FROM events e WHERE e.kind = w.kind ORDER BY id DESC OFFSET 1 LIMIT 1) e WHERE w.kind < 3 ORDER BY 1";
+    assertThat(Sql.queryRows(connection, sql)).containsExactly(List.of("19801"), List.of("19802"));
+    // Two rows of each key from each of four shards, and the result.
+    assertThat(Sql.countRowsFromShards(connection, sql)).isEqualTo(18);
+  }
+
+  @Test
+  void varianceOfNumericsNeedsOneRowFromEachShard() throws SQLException {
+    assertThat(Sql.countRowsFromShards(connection, "SELECT stddev(id), var_pop(kind) FROM events"))
+        .isEqualTo(5);
+  }
+
+  @Test
   void refusesToChangeAShardKey() throws SQLException {
     assertFailure("UPDATE events SET id = 2 WHERE id = 1", "0A000");
     assertFailure("UPDATE events SET kind = -1, id = nullif(id, 50) WHERE id < 100", "0A000");

@@ -151,6 +151,20 @@ class ExchangeTest {
     }
   }
 
+  /** The filter seems selective, so the first plan broadcasts more than an agent can hold. */
+  @Test
+  void repartitionsAfterABroadcastHasProvedTooLarge() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      String filter = "b.id + 0 = b.id AND b.next_id + 0 = b.next_id";
+      String sql =
+          "SELECT count(*) FROM events a JOIN events b ON b.id = a.next_id WHERE a.payload < b.payload AND "
+              + filter;
+      assertThat(Sql.queryRows(connection, "EXPLAIN " + sql).toString())
+          .doesNotContain("Repartition");
+      assertThat(Sql.queryLong(connection, sql)).isEqualTo(ROW_COUNT - 1);
+    }
+  }
+
   @Test
   void appliesTheClientsPrivileges() throws SQLException {
     var login = new Properties();

@@ -85,13 +85,14 @@ public final class ExchangeExecution {
               gateway.finishStep();
               gateway
                   .getStatistics()
-                  .addStageSummary(
+                  .addStage(
                       "Exchange Stage "
                           + outputs.size()
                           + ": "
                           + runner.describeRun()
                           + " millis="
-                          + TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - startNanos));
+                          + TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - startNanos),
+                      output.sizes.getTotalBytes());
               releaseUnusedOutputs();
               if (outputs.size() < node.stages().size()) {
                 return runNextStage();
