@@ -50,6 +50,8 @@ The exchange reuses the steps of [the distributed planner](distributed-planner.m
 - `count(DISTINCT x)` is partitioned by the group and `x`, and the counts are added. No task needs a whole group.
 - PostgreSQL scans an array again for each row of a correlated subquery. Such a stage gets tasks of 16 kB. For 8,604 by 9,750 rows, one task took 25.5 s and 44 tasks 0.25 s.
   The single task came from a key filter that was counted as a broadcast, so partitioned stages no longer get one.
+- The larger side of a join can have one key with more rows than a task holds. Up to 256 tasks then each keep a share of its batches, and get the other side's whole partition.
+  Each reads all those batches, so the time is quadratic in their number. A GROUP BY on that key first fails, and is planned again with partial aggregates.
 - A column that only its table's own condition uses is sent as NULL.
 
 ## The distinct count's cliff
@@ -70,6 +72,5 @@ Partitioning shuffles the rows. A query that can use an exchange no longer combi
 ## Not built
 
 - Range partitions, which a median, a window without PARTITION BY and a sort by a language's collation need beyond 512 MiB.
-- Dividing one frequent key between tasks.
 - Lookups by key for each round of a recursive query. Its tables go to one task.
 - Exchanges for UPDATE, DELETE and MERGE.

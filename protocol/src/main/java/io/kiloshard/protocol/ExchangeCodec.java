@@ -64,8 +64,11 @@ public final class ExchangeCodec {
         .setPartitions(encodePartitions(input.partitions()))
         .addAllShardIds(input.shardIds())
         .setByteCount(input.byteCount())
+        .setBatchBytes(input.batchBytes())
         .setFirstParameterIndex(input.firstParameterIndex())
         .addAllElementTypes(input.elementTypes())
+        .setSliceIndex(input.slice().index())
+        .setSliceCount(input.slice().count())
         .build();
   }
 
@@ -74,8 +77,10 @@ public final class ExchangeCodec {
         decodePartitions(input.getPartitions()),
         input.getShardIdsList(),
         input.getByteCount(),
+        input.getBatchBytes(),
         input.getFirstParameterIndex(),
-        input.getElementTypesList());
+        input.getElementTypesList(),
+        new ExchangeCall.Slice(input.getSliceIndex(), input.getSliceCount()));
   }
 
   private static Exchanges.ExchangeCall.Partitions encodePartitions(Partitions partitions) {

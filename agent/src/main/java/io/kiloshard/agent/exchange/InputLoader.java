@@ -20,7 +20,6 @@ final class InputLoader {
   /** Buffer growth and the copy for sending take a few times the counted size. */
   private static final int HEAP_BYTES_PER_COUNTED_BYTE = 6;
 
-  private static final int MAX_READ_BYTES = 512 << 10;
   private static final int MAX_CONCURRENT_READS = 8;
   private static final long CANCEL_CHECK_MILLIS = 100;
 
@@ -29,7 +28,7 @@ final class InputLoader {
   private final ExchangeStore store;
   private final ExchangePeers peers;
   private final ExchangeLimits limits;
-  private final int readBytes;
+
   private final Semaphore memory;
 
   InputLoader(ExchangeStore store, ExchangePeers peers, ExchangeLimits configured) {
@@ -37,7 +36,7 @@ final class InputLoader {
     this.peers = peers;
     long heapBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COUNTED_BYTE;
     limits = new ExchangeLimits((int) Math.min(configured.memoryBytes(), heapBytes));
-    readBytes = Math.min(limits.getRunBytes(), MAX_READ_BYTES);
+
     memory = new Semaphore(limits.memoryBytes());
   }
 
@@ -96,10 +95,12 @@ final class InputLoader {
     var unreadShardIds = new ArrayDeque<>(input.shardIds());
     var pendingReads = new ArrayDeque<PendingRead>();
     long byteCount = 0;
+    int batchIndex = 0;
     while (!unreadShardIds.isEmpty() || !pendingReads.isEmpty()) {
       while (!unreadShardIds.isEmpty() && pendingReads.size() < MAX_CONCURRENT_READS) {
         pendingReads.add(
-            startRead(unreadShardIds.remove(), new Read(input.partitions(), 0, readBytes)));
+            startRead(
+                unreadShardIds.remove(), new Read(input.partitions(), 0, input.batchBytes())));
       }
       PendingRead pending = pendingReads.remove();
       CompletableFuture.anyOf(cancellation, pending.reply()).join();
@@ -109,7 +110,11 @@ final class InputLoader {
         pendingReads.add(startRead(pending.shardId(), pending.read().withPosition(nextPosition)));
       }
       byteCount += result.rows().length();
-      arrays.appendRows(result.rows());
+      // Every task gets the same batches in the same order, so the slices are disjoint and
+      // complete.
+      if (batchIndex++ % input.slice().count() == input.slice().index()) {
+        arrays.appendRows(result.rows());
+      }
     }
     input.partitions().checkByteCount(byteCount, input.byteCount());
     return arrays.drainArrays();

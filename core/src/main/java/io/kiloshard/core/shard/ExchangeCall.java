@@ -27,13 +27,21 @@ public sealed interface ExchangeCall {
    *
    * @param shardIds the shards whose agents hold the rows
    * @param byteCount the size of the rows, by which the task detects lost ones
+   * @param batchBytes the size of each read, which must be equal for all slices
    */
   record Input(
       Partitions partitions,
       List<Integer> shardIds,
       long byteCount,
+      int batchBytes,
       int firstParameterIndex,
-      List<Integer> elementTypes) {}
+      List<Integer> elementTypes,
+      Slice slice) {}
+
+  /** One of {@code count} disjoint parts of an input, of about equal sizes. */
+  record Slice(int index, int count) {
+    public static final Slice WHOLE = new Slice(0, 1);
+  }
 
   /**
    * Opens a portal whose rows go to the exchange {@code outputId}. The call must ask for {@link
@@ -49,7 +57,7 @@ public sealed interface ExchangeCall {
     public static final int ROUND_ROBIN = -2;
 
     public long countInputBytes() {
-      return inputs.stream().mapToLong(Input::byteCount).sum();
+      return inputs.stream().mapToLong(input -> input.byteCount() / input.slice().count()).sum();
     }
   }
 

@@ -21,6 +21,11 @@ public record ExchangeLimits(int memoryBytes) {
     return memoryBytes / 128;
   }
 
+  /** Returns the size in which a task reads its input from one shard. */
+  public int getBatchBytes() {
+    return Math.min(getRunBytes(), 512 << 10);
+  }
+
   /** Returns the largest estimated size of rows that a plan sends to every task. */
   public int getBroadcastBytes() {
     return memoryBytes / 32;

@@ -8,8 +8,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.engine.exchange.BroadcastLimitException;
 import io.kiloshard.proxy.engine.exchange.SizeEstimator;
+import io.kiloshard.proxy.engine.exchange.TaskLimitException;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.ChooseExchangeNode;
 import io.kiloshard.sql.plan.ShardQuery;
@@ -67,11 +67,19 @@ final class ChooseExchangeOperator implements Operator {
 
   @Override
   public Explanation explain(ExplainContext context, Parameters parameters) {
-if (CompiledBinding.hasUnknownRows(parameters)) { return input.explain(context, parameters); }
-boolean isLarge = isLarge(node.probes().stream().mapToLong(probe -> context.estimateBytes(probe, parameters)).sum());
-// EXPLAIN ANALYZE must not count a second estimate among the rows of a small execution.
-needsEstimate = isLarge;
-return (isLarge ? planExchange(context, parameters, false).orElse(input) : input).explain(context, parameters); }
+    if (CompiledBinding.hasUnknownRows(parameters)) {
+      return input.explain(context, parameters);
+    }
+    boolean isLarge =
+        isLarge(
+            node.probes().stream()
+                .mapToLong(probe -> context.estimateBytes(probe, parameters))
+                .sum());
+    // EXPLAIN ANALYZE must not count a second estimate among the rows of a small execution.
+    needsEstimate = isLarge;
+    return (isLarge ? planExchange(context, parameters, false).orElse(input) : input)
+        .explain(context, parameters);
+  }
 
   static CompletableFuture<Long> estimateBytes(
       QueryContext context, ShardQuery query, Parameters parameters) {
@@ -126,10 +134,10 @@ return (isLarge ? planExchange(context, parameters, false).orElse(input) : input
   private CompletableFuture<Result> executeExchange(
       QueryContext context,
       Parameters parameters,
-      boolean avoidsBroadcasts,
+      boolean distrustsEstimates,
       Supplier<CompletableFuture<Result>> fallback) {
     return engine
-        .runPlanner(context, session -> planExchange(session, parameters, avoidsBroadcasts))
+        .runPlanner(context, session -> planExchange(session, parameters, distrustsEstimates))
         .thenCompose(
             plan ->
                 plan.isEmpty()
@@ -138,23 +146,22 @@ return (isLarge ? planExchange(context, parameters, false).orElse(input) : input
                         .thenCompose(exchange -> exchange.execute(context, parameters))
                         .exceptionallyCompose(
                             failure ->
-                                !avoidsBroadcasts
-                                        && SqlException.from(failure)
-                                            instanceof BroadcastLimitException
+                                !distrustsEstimates
+                                        && SqlException.from(failure) instanceof TaskLimitException
                                     ? executeExchange(
                                         context, parameters, true, () -> failedFuture(failure))
                                     : failedFuture(failure)));
   }
 
   private Optional<Operator> planExchange(
-      ExplainContext context, Parameters parameters, boolean avoidsBroadcasts) {
+      ExplainContext context, Parameters parameters, boolean distrustsEstimates) {
     var estimates = new HashMap<String, Long>();
     var costs =
         new ChooseExchangeNode.Costs(
             query ->
                 estimates.computeIfAbsent(
                     query.statement().sql(), _ -> context.estimateBytes(query, parameters)),
-            avoidsBroadcasts ? 0 : engine.getExchangeLimits().getBroadcastBytes());
+            distrustsEstimates ? 0 : engine.getExchangeLimits().getBroadcastBytes());
     try {
       return Optional.of(
           context.compileDeferred(planning -> node.exchangePlanner().apply(planning, costs)));

@@ -22,7 +22,8 @@ public record ChooseExchangeNode(
    *
    * @param estimator predicts the bytes that a query returns from all owners of its buckets. It
    *     blocks
-   * @param maxBroadcastBytes the size up to which a join sends one side to all shards of the other
+   * @param maxBroadcastBytes 0 after a plan has exceeded a task's memory, and otherwise the size up
+   *     to which a join sends one side to all shards of the other
    */
   public record Costs(ToLongFunction<ShardQuery> estimator, long maxBroadcastBytes) {}
 }

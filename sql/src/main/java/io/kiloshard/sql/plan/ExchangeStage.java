@@ -32,8 +32,20 @@ public record ExchangeStage(
     RESULT
   }
 
-  /** An earlier stage, of whose rows each execution reads some partitions or all. */
-  public record Input(int stageIndex, boolean isPartitioned) {}
+  /** Which rows of an earlier stage one execution reads. */
+  public enum Share {
+    ALL,
+    PARTITIONS,
+    /** Partitions, or any part of one. At most one input of a stage has this. */
+    SLICES
+  }
+
+  /** An earlier stage that a statement reads. */
+  public record Input(int stageIndex, Share share) {
+    public boolean isPartitioned() {
+      return share != Share.ALL;
+    }
+  }
 
   /** A statement, and the stages that it reads. */
   public record Variant(ShardQuery query, List<Input> inputs) {}

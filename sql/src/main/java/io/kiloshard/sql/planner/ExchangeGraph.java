@@ -144,7 +144,10 @@ final class ExchangeGraph {
       if (used.get(id)) {
         inputs.add(
             new ExchangeStage.Input(
-                index, step.partitioning() != null && step.partitioning().inputIds().contains(id)));
+                index,
+                step.partitioning() == null
+                    ? ExchangeStage.Share.ALL
+                    : step.partitioning().shares().getOrDefault(id, ExchangeStage.Share.ALL)));
       }
     }
     return new ExchangeStage.Variant(query, inputs);

@@ -9,6 +9,7 @@ import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.plan.ChooseExchangeNode;
+import io.kiloshard.sql.plan.ExchangeStage.Share;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.planner.JoinKeys.JoinKey;
 import io.kiloshard.sql.planner.exchange.PartitionHash;
@@ -146,7 +147,10 @@ final class JoinDistributor {
             Comparator.<Repartition>comparingLong(choice -> sumBroadcastBytes(inputs, choice))
                 .thenComparingInt(choice -> choice.inputs().size())
                 .thenComparing(
-                    choice -> choice.keys().stream().noneMatch(JoinDistributor::isTableKey)))
+                    choice -> choice.keys().stream().noneMatch(JoinDistributor::isTableKey))
+                // Only the driver's rows of one key can be divided, and the larger side has the
+                // frequent keys.
+                .thenComparingLong(choice -> -sizes.estimateBytes(choice.inputs().getFirst())))
         .orElse(null);
   }
 
@@ -233,11 +237,11 @@ final class JoinDistributor {
   }
 
   private Anchor createAnchor(Block block, Repartition repartition) {
-    var inputIds = new HashSet<Integer>();
+    var shares = new HashMap<Integer, Share>();
     var sources = new HashSet<Source>();
     var keyColumns = new HashSet<SourceColumn>();
     for (JoinInput input : repartition.inputs()) {
-      inputIds.add(getResult(input).firstParameterIndex());
+      shares.put(getResult(input).firstParameterIndex(), Share.PARTITIONS);
       if (input.source() != null) {
         sources.add(input.source());
       }
@@ -248,8 +252,22 @@ final class JoinDistributor {
         keyColumns.add(requireNonNull(findColumn(key)));
       }
     }
+    JoinInput driver = repartition.inputs().getFirst();
+    // Without key columns, no clause relies on finding all rows of one key in one task.
+    if (driver.source() != null
+        && !driver.source().isNullable()
+        && (keyColumns.isEmpty() || !combinesRows(block) || sizes.getMaxBroadcastBytes() == 0)) {
+      keyColumns.clear();
+      shares.put(getResult(driver).firstParameterIndex(), Share.SLICES);
+    }
     boolean rescansInputs = sources.stream().anyMatch(source -> isRescanned(source, block));
-    return Anchor.ofPartitions(new Partitioning(inputIds, sources, keyColumns, rescansInputs));
+    return Anchor.ofPartitions(new Partitioning(shares, sources, keyColumns, rescansInputs));
+  }
+
+  private static boolean combinesRows(Block block) {
+    return block.hasTrait(Trait.AGGREGATED)
+        || block.hasWindows()
+        || !block.getDistinctTerms().isEmpty();
   }
 
   /**

@@ -166,6 +166,24 @@ class ExchangeTest {
   }
 
   @Test
+  void dividesTheRowsOfAFrequentJoinKey() throws SQLException {
+    String join =
+        " FROM (SELECT id, least(id, 2) AS parent_id, payload FROM events) a LEFT JOIN events b ON b.id = a.parent_id";
+    try (Connection connection = cluster.openConnection()) {
+      assertThat(Sql.queryRows(connection, "SELECT a.id, a.payload < b.payload" + join))
+          .hasSize(ROW_COUNT)
+          .doesNotHaveDuplicates();
+      assertThat(
+              Sql.queryRows(
+                  connection,
+                  "SELECT a.parent_id, count(*), sum(a.id), max(length(a.payload || b.payload))"
+                      + join
+                      + " GROUP BY 1 ORDER BY 1"))
+          .containsExactly(List.of("1", "1", "1", "200"), List.of("2", "3999", "8001999", "200"));
+    }
+  }
+
+  @Test
   void appliesTheClientsPrivileges() throws SQLException {
     var login = new Properties();
     login.setProperty("user", "reader");

@@ -120,7 +120,7 @@ public final class ExchangeExecution {
   }
 
   private boolean isBroadcast(int stageIndex) {
-    var broadcast = new ExchangeStage.Input(stageIndex, false);
+    var broadcast = new ExchangeStage.Input(stageIndex, ExchangeStage.Share.ALL);
     return node.stages().stream().anyMatch(stage -> stage.variant().inputs().contains(broadcast));
   }
 

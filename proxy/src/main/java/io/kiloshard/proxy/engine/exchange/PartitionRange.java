@@ -2,13 +2,25 @@ package io.kiloshard.proxy.engine.exchange;
 
 import static io.kiloshard.core.shard.ExchangeCall.PARTITION_COUNT;
 
+import io.kiloshard.core.shard.ExchangeCall.Slice;
 import io.kiloshard.core.shard.PartitionSizes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The partitions of one task, from {@code start} up to, but not including, {@code end}. */
-record PartitionRange(int start, int end) {
+record PartitionRange(int start, int end, Slice slice) {
   static final PartitionRange ALL = new PartitionRange(0, PARTITION_COUNT);
+
+  PartitionRange(int start, int end) {
+    this(start, end, Slice.WHOLE);
+  }
+
+  Stream<PartitionRange> sliceRows(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new PartitionRange(start, end, new Slice(index, count)));
+  }
 
   /**
    * Covers all partitions by at least one range. A range exceeds {@code maxBytes} of the {@code

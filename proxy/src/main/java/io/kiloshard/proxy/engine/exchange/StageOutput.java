@@ -43,14 +43,16 @@ final class StageOutput {
     }
   }
 
-  ExchangeCall.Input createInput(int startPartition, int endPartition) {
-    long byteCount = sizes.countBytes(startPartition, endPartition);
+  ExchangeCall.Input createInput(PartitionRange range, int batchBytes) {
+    long byteCount = sizes.countBytes(range.start(), range.end());
     return new ExchangeCall.Input(
-        new ExchangeCall.Partitions(exchangeId, startPartition, endPartition),
+        new ExchangeCall.Partitions(exchangeId, range.start(), range.end()),
         byteCount == 0 ? List.of() : List.copyOf(shardIdsWithRows),
         byteCount,
+        batchBytes,
         stage.firstParameterIndex(),
-        ResultColumn.listElementTypes(stage.columns()));
+        ResultColumn.listElementTypes(stage.columns()),
+        range.slice());
   }
 
   /** Deletes the rows in the background. No task may be running. */

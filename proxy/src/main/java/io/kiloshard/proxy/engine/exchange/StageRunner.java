@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of one stage, one at a time on each shard. Confined to the event loop. */
@@ -41,6 +42,7 @@ final class StageRunner {
   /** The time of a task that scans an input for each row grows with the square of its size. */
   private static final int RESCANNING_TASK_BYTES = 16 << 10;
 
+  private static final int MAX_SLICE_COUNT = 256;
   private static final long MAX_MERGED_ROW_BYTES = 128 << 20;
 
   /** The shard that holds one partition of a {@link ExchangeStage.Distribution#RESULT} stage. */
@@ -139,7 +141,7 @@ final class StageRunner {
   private CompletableFuture<?> scanBuckets(BucketSet buckets) {
     // A redirect creates other tasks. Those that were refused have stored nothing.
     Map<BucketSet, Task> tasks = new HashMap<>();
-    checkMemory(createInputs(PartitionRange.ALL));
+    checkMemory(PartitionRange.ALL);
     return gateway
         .scatterCall(
             buckets,
@@ -164,8 +166,13 @@ final class StageRunner {
         .splitByShard(BucketSet.ALL)
         .forEach(share -> shardIds.add(gateway.findOwner(share.findNext(0))));
     Collections.shuffle(shardIds, Environment.getRandom());
-    var ranges = new ArrayDeque<>(dividePartitions(shardIds.size()));
-    ranges.forEach(range -> checkMemory(createInputs(range)));
+    var ranges =
+        new ArrayDeque<>(
+            dividePartitions(shardIds.size()).stream().flatMap(this::sliceRange).toList());
+    ranges.forEach(this::checkMemory);
+    if (isSorted && ranges.size() > ExchangeCall.PARTITION_COUNT) {
+      throw limits.createMemoryError();
+    }
     return Futures.mapConcurrently(
         shardIds,
         shardId -> {
@@ -198,6 +205,19 @@ final class StageRunner {
         partitioned, Math.min(targetBytes, limits.memoryBytes() - broadcastBytes));
   }
 
+  /** Divides the rows of a frequent key, if the stage allows that. Each slice reads them all. */
+  private Stream<PartitionRange> sliceRange(PartitionRange range) {
+    long byteCount = 0;
+    for (ExchangeStage.Input input : variant.inputs()) {
+      if (input.share() == ExchangeStage.Share.SLICES) {
+        byteCount =
+            earlierOutputs.get(input.stageIndex()).sizes.countBytes(range.start(), range.end());
+      }
+    }
+    return range.sliceRows(
+        Math.clamp(Math.ceilDiv(byteCount, limits.memoryBytes() / 4), 1, MAX_SLICE_COUNT));
+  }
+
   private void runNextTask(
       int shardId, int shardIndex, Queue<PartitionRange> ranges, CompletableFuture<Void> end) {
     PartitionRange range = failure == null ? ranges.poll() : null;
@@ -222,7 +242,7 @@ final class StageRunner {
             sizes -> {
               output.addSizes(shardId, sizes);
               if (output.sizes.getTotalBytes() > maxOutputBytes) {
-                throw new BroadcastLimitException(limits);
+                throw new TaskLimitException(limits);
               }
               return failure == null
                   ? CompletableFuture.allOf()
@@ -259,11 +279,11 @@ final class StageRunner {
     return false;
   }
 
-  private void checkMemory(List<ExchangeCall.Input> inputs) {
-    if (inputs.stream().mapToLong(ExchangeCall.Input::byteCount).sum() > limits.memoryBytes()) {
-      throw variant.inputs().stream().allMatch(ExchangeStage.Input::isPartitioned)
+  private void checkMemory(PartitionRange range) {
+    if (createTask(range, 0).countInputBytes() > limits.memoryBytes()) {
+      throw variant.inputs().size() == 1
           ? limits.createMemoryError()
-          : new BroadcastLimitException(limits);
+          : new TaskLimitException(limits);
     }
   }
 
@@ -271,8 +291,15 @@ final class StageRunner {
     return variant.inputs().stream()
         .map(
             input -> {
-              PartitionRange read = input.isPartitioned() ? range : PartitionRange.ALL;
-              return earlierOutputs.get(input.stageIndex()).createInput(read.start(), read.end());
+              PartitionRange read =
+                  switch (input.share()) {
+                    case ALL -> PartitionRange.ALL;
+                    case PARTITIONS -> new PartitionRange(range.start(), range.end());
+                    case SLICES -> range;
+                  };
+              return earlierOutputs
+                  .get(input.stageIndex())
+                  .createInput(read, limits.getBatchBytes());
             })
         .toList();
   }
