@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Connects one event loop's shared page cache to the other agents. Confined to the event loop. */
-public final class AgentNetwork implements ChangeSubscriber.Network {
+public final class AgentNetwork implements SubscriberNetwork {
   private final AgentContext agent;
   private final EventLoop loop;
   private final RpcSecurity security;

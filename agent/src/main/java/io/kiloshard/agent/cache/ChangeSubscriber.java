@@ -3,7 +3,6 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
@@ -45,25 +44,6 @@ final class ChangeSubscriber {
   /** Lets most of the leases arrive that are requested together. */
   private static final long WITNESS_UPDATE_DELAY_MILLIS = 100;
 
-  /** Reaches the agents of a shard. */
-  interface Network extends AgentConnector {
-    /** Returns the agents of the shard's primary and standbys, or none if the shard is unknown. */
-    List<LoopAddress> listAgents(int shardId);
-
-    Set<LoopAddress> listAllAgents();
-
-    /** Attributes one page or change of a listing to the bucket that places the listing here. */
-    default void recordLoad(long partitionHash) {}
-
-    /** Tests whether the routing sends the partition's pages to this agent. */
-    default boolean receivesPages(long partitionHash) {
-      return true;
-    }
-
-    /** Returns the event loops of the other agents, the preferred witness first. */
-    List<LoopAddress> listWitnessCandidates();
-  }
-
   /** {@code confirmation} completes once all publishers report the lags, or at a timeout. */
   private record IndexWatch(int tableSlot, CompletableFuture<Void> confirmation) {}
 
@@ -73,12 +53,13 @@ final class ChangeSubscriber {
 
   final WitnessQuorum witnesses;
   final RevocationBackoff backoff;
+  final BucketClaims claims = new BucketClaims();
 
   private final ReadLimiter refreshes;
 
   private final EventLoop loop;
   private final PageCache cache;
-  private final Network network;
+  private final SubscriberNetwork network;
   private final Runnable leaseListener;
   private final Set<LoopAddress> connectedAgents = new HashSet<>();
   private final IntObjectHashMap<HeldLease> leases = new IntObjectHashMap<>();
@@ -86,10 +67,6 @@ final class ChangeSubscriber {
   private final List<Poller> pollers = new ArrayList<>();
   private final Map<Long, IndexWatch> indexWatchesByHash = new HashMap<>();
 
-  /** For each bucket, when its last activation or first lease arrived. */
-  private final long[] ownerChangeNanos = new long[Buckets.COUNT];
-
-  private BucketSet contestedBuckets = BucketSet.EMPTY;
   private long lastUseNanos;
   private long nextDiscoveryNanos;
   private long batchCount;
@@ -99,7 +76,8 @@ final class ChangeSubscriber {
   private int unconfirmedIndexWatchCount;
 
   /** {@code leaseListener} runs when a lease becomes valid or changes. */
-  ChangeSubscriber(EventLoop loop, PageCache cache, Network network, Runnable leaseListener) {
+  ChangeSubscriber(
+      EventLoop loop, PageCache cache, SubscriberNetwork network, Runnable leaseListener) {
     this.loop = loop;
     refreshes = new ReadLimiter(loop, REFRESH_PERMIT_MILLIS);
     witnesses = new WitnessQuorum(loop, this::applyRevocation);
@@ -218,30 +196,6 @@ final class ChangeSubscriber {
       }
     }
     return buckets;
-  }
-
-  /** Tests whether two shards claim one of the buckets, so that one of them has an old disk. */
-  boolean isContested(BucketSet buckets) {
-    return !contestedBuckets.isEmpty() && contestedBuckets.intersects(buckets);
-  }
-
-  private void updateContestedBuckets() {
-    BucketSet claimed = BucketSet.EMPTY;
-    BucketSet contested = BucketSet.EMPTY;
-    for (HeldLease lease : leases.values()) {
-      ChangeBatch.Lease grant = lease.getGrant();
-      if (!network.listAgents(grant.shardId()).isEmpty()) {
-        BucketSet buckets =
-            grant.exports().stream()
-                .map(MoveAttempt::buckets)
-                .reduce(grant.buckets(), BucketSet::subtract);
-        contested = contested.union(claimed.intersect(buckets));
-        claimed = claimed.union(buckets);
-      }
-    }
-    // Their rows may be those of the old disk.
-    cache.invalidateBuckets(contestedBuckets.subtract(contested));
-    contestedBuckets = contested;
   }
 
   private void subscribeToAgent(LoopAddress agent) {
@@ -496,25 +450,14 @@ final class ChangeSubscriber {
     /** An overdue batch can arrive after newer rows from the buckets' next agent or owner. */
     private boolean isOrdered(int shardId, BucketSet buckets) {
       HeldLease lease = leases.get(shardId);
-      if (lease == null || !grantedLeases.contains(lease)) {
-        return false;
-      }
-      for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
-        if (ownerChangeNanos[bucket] - lease.previousExpiryNanos >= 0) {
-          return false;
-        }
-      }
-      return true;
-    }
-
-    private void recordOwnerChange(BucketSet buckets) {
-      long nowNanos = loop.ticker().nanoTime();
-      buckets.stream().forEach(bucket -> ownerChangeNanos[bucket] = nowNanos);
+      return lease != null
+          && grantedLeases.contains(lease)
+          && !claims.hasChangedOwner(buckets, lease.previousExpiryNanos);
     }
 
     /** Keeps the moved rows if no change of the source or the target can be missing. */
     private void applyActivation(MoveAttempt move) {
-      recordOwnerChange(move.buckets());
+      claims.recordOwnerChange(move.buckets(), loop.ticker().nanoTime());
       cache.pendingWrites.recordObservationGap();
       HeldLease source = leases.get(move.sourceShardId());
       if (source != null
@@ -541,7 +484,7 @@ final class ChangeSubscriber {
         if (lease == null) {
           lease = new HeldLease(connection, grant, nowNanos);
           leases.put(grant.shardId(), lease);
-          recordOwnerChange(grant.buckets());
+          claims.recordOwnerChange(grant.buckets(), nowNanos);
           cache.invalidateBuckets(grant.buckets());
         }
         boolean hasLapsed =
@@ -555,7 +498,13 @@ final class ChangeSubscriber {
         cache.indexLags.setShardLag(grant.shardId(), grant.hasIndexLag());
       }
       if (hasNewLease) {
-        updateContestedBuckets();
+        // Their rows may be those of an old disk.
+        cache.invalidateBuckets(
+            claims.updateContestedBuckets(
+                leases.values().stream()
+                    .map(HeldLease::getGrant)
+                    .filter(grant -> !network.listAgents(grant.shardId()).isEmpty())
+                    .toList()));
       }
       return hasNewLease;
     }

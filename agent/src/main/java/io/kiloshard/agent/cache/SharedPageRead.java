@@ -184,7 +184,7 @@ final class SharedPageRead implements PageSource {
     HeldLease lease = getLease(shardId);
     return lease.getGrant().schemaVersion() == catalogVersion
         && lease.hasCommit(commitCounter)
-        && !subscriber.isContested(buckets);
+        && !subscriber.claims.isContested(buckets);
   }
 
   @Override

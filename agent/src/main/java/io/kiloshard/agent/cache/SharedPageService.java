@@ -47,7 +47,7 @@ public final class SharedPageService {
   private final EventLoop loop;
   private final PageService pages;
   private final ChangeSubscriber subscriber;
-  private final ChangeSubscriber.Network network;
+  private final SubscriberNetwork network;
   private final Map<Long, SharedPageRead> readsByQueryId = new HashMap<>();
   private final Map<Integer, Lapse> lapsesByShard = new HashMap<>();
   private List<SharedPageRead> waitingReads = new ArrayList<>();
@@ -59,10 +59,7 @@ public final class SharedPageService {
   private @Nullable Long gapStartNanos;
 
   public SharedPageService(
-      EventLoop loop,
-      long maxCacheBytes,
-      MeterRegistry registry,
-      ChangeSubscriber.Network network) {
+      EventLoop loop, long maxCacheBytes, MeterRegistry registry, SubscriberNetwork network) {
     this.loop = loop;
     this.network = network;
     pages = new PageService(loop, maxCacheBytes, registry, "kiloshard.shared.page");

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads the pages through subscribers, over connections that delay messages and break. */
-final class SharedPageSimulation extends PageSimulation implements ChangeSubscriber.Network {
+final class SharedPageSimulation extends PageSimulation implements SubscriberNetwork {
   /** Each alters messages as if one rule of the revocation protocol were missing. */
   enum Defect {
     NONE,
