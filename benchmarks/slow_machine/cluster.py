@@ -20,6 +20,7 @@ Json = dict[str, Any]
 
 LAUNCHER = "bin/kiloshard"
 CPUS = os.sched_getaffinity(0)
+BUSIEST_CACHE = "busiest-cache"
 METRICS = {
     "cuts": "kiloshard_proxy_statement_cuts_total",
     "page_fallbacks": "kiloshard_proxy_page_fallbacks_total",
@@ -110,6 +111,13 @@ class Cluster:
             for name, value in re.findall(r"^(\w+)(?:\{.*\})? (\S+)$", response.read().decode(), re.MULTILINE):
                 values[name] += int(float(value)) if name.endswith("_total") else 0
         return values
+
+    def choose_slow_agent(self) -> str:
+        """Resolves BUSIEST_CACHE to the agent that has answered the most merchant pages so far."""
+        if self.options.slow_agent != BUSIEST_CACHE:
+            return str(self.options.slow_agent)
+        metric = "kiloshard_shared_page_requested_shards_total"
+        return str(max(self.get_nodes("agent"), key=lambda node: self.read_node_metrics(node)[metric])["name"])
 
     def read_counters(self) -> Counter[str]:
         """Returns the sums of METRICS over all nodes, and the clock ticks of CPUS by state."""

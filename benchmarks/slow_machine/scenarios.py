@@ -116,9 +116,9 @@ class ScenarioRun:
         self.components = set(scenario.split("+"))
         self.schedule = create_schedule(self.components, self.options)
         self.offered_rate: int = self.options.rate or int(cluster.ceiling * self.options.share)
-        self.slow_agents = [self.options.slow_agent]
+        self.slow_agents = [cluster.choose_slow_agent()]
         if "rotating-200" in self.components:
-            self.slow_agents = choose_rotating_agents(self.options.slow_agent, self.options.shards)
+            self.slow_agents = choose_rotating_agents(self.slow_agents[0], self.options.shards)
         # The shards of a machine count as slow also between its turns.
         self.slow_nodes = {name for agent in self.slow_agents for name in cluster.find_machine_nodes(agent)}
         self.generators: dict[str, Generator] = {}
