@@ -1,0 +1,82 @@
+# A slow caching agent
+
+## Problem
+
+A write was acknowledged once the agent that caches its listing had the change, or that agent's lease of 500 ms had expired. Reads of the same
+shard key waited for the write. With one of eight machines stopped for 200 ms of every 400, writes and point reads on the healthy shards were
+5 to 9 times slower at p99. Without merchant pages the ratio was 1.0. The global index had the same wait.
+
+A page may wait for the slow machine, because it needs that shard's rows. But few pages did, and that had to stay so.
+
+## Options
+
+The counts are calculated for the main job: 64 agents, 27,000 pages and 113,000 order writes a second, and 516,000 calls in all.
+
+| Design | A write waits for a stopped agent | Added calls a second | Pages that wait for a slow machine |
+|---|---|--:|---|
+| Leases of 500 ms | Up to 550 ms | | Those of its listings |
+| Leases of 20 ms (`12dd58b7`) | Up to 22 ms | 640,000; grows with the square of the agents | All |
+| Writes never wait, and a page waits until it has heard from every shard | Never | 1,700,000 with a round for each page; 800,000 with one round at a time, of 5 ms | All |
+| A handover to another agent, with hysteresis | Until the lease expires, at each change of the slow machine | None | Few, but each handover reads its listings again, also from the slow shard |
+| **A publisher revokes the lease through witnesses** | About 11 ms | At most 29,000; grows with the pages | Those of its listings |
+
+The third design was not built, because it cannot be exact without reading at a timestamp. Its barrier proves that the page has every earlier commit.
+The page can still show a commit on one shard without an earlier one on a shard that answered first. Holding back the later commits needs
+closed timestamps for the changes, and queries at a timestamp for the invalidations.
+
+The other two ran on an otherwise idle 32-core host: `benchmarks/slow-machine slow-200`, 8 shards on 16 CPUs, two clusters at a time, at half of each run's
+own ceiling. Each cell has three runs, in ms. The host was noisy during the first.
+
+| | Leases of 500 ms (`42731f5e`) | Leases of 20 ms | Witnesses (`b6b70f64`) |
+|---|---|---|---|
+| Writes on healthy shards, p99 without the fault | 20, 29, 35 | 35, 34, 47 | 37, 30, 39 |
+| With it | 195, 205, 207 | 26, 76, 57 | 37, 28, 26 |
+| Point reads, p99 without the fault | 14, 21, 45 | 18, 24, 36 | 24, 22, 18 |
+| With it | 83, 128, 141 | 17, 34, 42 | 22, 18, 15 |
+| Pages with the fault, p50 | 1.9, 2.3, 3.1 | 21, 31, 35 | 3.3, 2.8, 2.4 |
+| p90 | 12, 15, 18 | 165, 191, 182 | 25, 13, 12 |
+| p99 | 204, 206, 203 | 212, 248, 259 | 226, 209, 223 |
+| Change batches a second, without the fault | 2,179; 4,197; 4,477 | 10,005; 10,530; 10,497 | 2,761; 3,899; 4,635 |
+| Calls to witnesses a second | | | 1,333; 1,632; 1,781 |
+| Ceiling, ops/s | 17,750; 34,414; 37,316 | 11,169; 31,823; 34,149 | 23,118; 32,049; 38,632 |
+
+Short leases free the writes, but half of all pages then wait for the slow machine, and they already double the batches at 8 agents.
+
+## Protocol
+
+A subscriber chooses three other agents as its witnesses, and names them to every publisher. That begins a *term*.
+
+1. A write waits for the subscriber's acknowledgement as before.
+2. If the last batch stays unacknowledged for 4 ms, the publisher sends each witness a revocation of the leases up to that batch.
+3. A witness records it, and accepts it once the confirmations that it gave before have expired. With two acceptances, writes stop waiting.
+4. The subscriber reads a page first, and replies once two witnesses' confirmations cover that moment. A confirmation lasts 10 ms, reports the
+   revocations since the previous one, and is renewed only by pages.
+5. If a revocation has arrived since the page began, the page is read again once that publisher's next batch is there. No row is lost.
+
+Validating afterwards keeps every earlier argument about [isolation](page-cache-isolation.md): without a revocation, the leases were valid throughout.
+Asking the witnesses first would not do, since a commit can then skip the subscriber between their reply and the read.
+
+| Hazard | Rule | First failing seed without it |
+|---|---|--:|
+| A page lacks a write that did not wait | Pages apply the witnesses' revocations | 6 |
+| The revocation is reported after the next batch has arrived, while a page is in progress | That batch says that writes have stopped waiting | 16 |
+| Former witnesses accept a revocation | A new term suspends all leases until each publisher knows it | 42 |
+| The subscriber still relies on a confirmation | A witness accepts only after its expiry | 2 |
+| The subscriber asks other witnesses than the publisher did | Both need a majority | 7 |
+| A witness restarts | It refuses an unknown term, and a term is confirmed over one connection only | |
+| A source's delayed rows arrive after the target's | An export waits for the acknowledgement or the expiry, even after a revocation | Example test |
+
+`LeaseRevocationTest` keeps the first five as negative controls. A restart and a failover still wait out the lease of 500 ms, because the
+new agent knows no subscriber.
+
+## Load
+
+Revocation must not become the normal case, because a page needs all leases at one time.
+
+| Case | Rule |
+|---|---|
+| All agents are slow, as at the ceiling | A publisher's timeout is twice the p90 of all its acknowledgements, from 4 to 100 ms. Confirmations grow with it |
+| The publisher itself has stalled | A timer that fires late is postponed once, so that the acknowledgements in the sockets are read first |
+| One subscriber always acknowledges late | From a page's third failed attempt on, it asks for a timeout of 8 ms, and doubles that until pages finish. It halves every second |
+
+The last rule trades writes for pages, so an agent that never runs for two round trips in a row delays writes as before.
