@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The copy gets only the writes of a shard on which an awaited write is still pending. See
  * journal/busy-listing-cuts.md. Confined to the event loop.
  */
-final class FrozenPage {
+final class FrozenPage implements Listing.WriteObserver {
   private final PageCache cache;
   private final Listing listing;
   private final PagePlan plan;
@@ -44,7 +44,7 @@ final class FrozenPage {
     rows = snapshot.rows().copyRange(startIndex, request.rowCount());
     commitStartNanos = snapshot.commitStartNanos();
     creationTime = cache.getClock();
-    listing.frozenPages.add(this);
+    listing.writeObservers.add(this);
   }
 
   /** Returns the start of the newest commit that the rows may show. */
@@ -52,8 +52,8 @@ final class FrozenPage {
     return commitStartNanos;
   }
 
-  /** {@code row} is null if the written rows of the shard that has {@code bucket} are unknown. */
-  void recordWrite(int bucket, byte @Nullable [] row, long startNanos) {
+  @Override
+  public void recordWrite(int bucket, byte @Nullable [] row, long startNanos) {
     if (!isAwaitingShard(bucket)) {
       return;
     }
@@ -67,7 +67,7 @@ final class FrozenPage {
 
   /** Stops the updates, and returns the page, or null if it may lack an awaited write. */
   @Nullable RowBatch finishPage() {
-    listing.frozenPages.remove(this);
+    listing.writeObservers.remove(this);
     boolean isComplete =
         !hasUnknownWrite
             && !listing.isEvicted

@@ -79,6 +79,12 @@ final class Listing {
   record PendingQuery(
       long version, int limit, CompletableFuture<RowBatch> rows, PageQueries owner) {}
 
+  /** A page in progress that needs the listing's writes one by one. */
+  interface WriteObserver {
+    /** {@code row} is null if the written rows of the shard that has {@code bucket} are unknown. */
+    void recordWrite(int bucket, byte @Nullable [] row, long startNanos);
+  }
+
   /** The only difference between two versions of a shard's rows. */
   private record Change(
       int bucket, long oldVersion, long newVersion, byte[] row, long commitStartNanos) {}
@@ -117,7 +123,7 @@ final class Listing {
   /** The writes since its creation, which bound how far a cursor has been displaced. */
   long writeCount;
 
-  final List<FrozenPage> frozenPages = new ArrayList<>(0);
+  final List<WriteObserver> writeObservers = new ArrayList<>(0);
 
   long chargedBytes;
   boolean isEvicted;

@@ -7,7 +7,7 @@ package io.kiloshard.agent.cache;
  * @param maxRowCount the rows that a listing may accumulate while inserts push its cursors deeper
  * @param maxRefillCount the listings that may be read from all shards at once
  * @param isShared whether all pages of a listing come to this agent. It then runs one refresh at a
- *     time and leaves uncached pages to the proxies, because writes on all shards wait for it
+ *     time and leaves most uncached pages to the proxies, because writes on all shards wait for it
  */
 public record ListingPolicy(
     int minRowCount, int maxRowCount, int maxRefillCount, boolean isShared) {

@@ -38,6 +38,7 @@ public final class PageCache {
   private static final long REFILL_PERMIT_MILLIS = 50;
 
   final ReadLimiter refills;
+  final DeepPage.QueryBudget deepPageBudget;
   final IndexLags indexLags = new IndexLags();
 
   private final long maxBytes;
@@ -58,6 +59,7 @@ public final class PageCache {
     this.loop = loop;
     pendingWrites = new PendingWrites(loop);
     refills = new ReadLimiter(loop, REFILL_PERMIT_MILLIS);
+    deepPageBudget = new DeepPage.QueryBudget(loop.ticker());
     this.maxBytes = maxBytes;
   }
 
@@ -199,8 +201,8 @@ public final class PageCache {
         }
         byte[] data =
             row != null && buckets.size() == 1 && listing.acceptsRow(row) ? row.data() : null;
-        for (FrozenPage page : listing.frozenPages) {
-          page.recordWrite(bucket, data, commitStartNanos);
+        for (Listing.WriteObserver observer : listing.writeObservers) {
+          observer.recordWrite(bucket, data, commitStartNanos);
         }
         if (data != null) {
           chargeBytes(

@@ -64,6 +64,9 @@ final class PageRead {
   private boolean awaitsRefillPermit;
   private boolean hasRefillPermit;
 
+  /** Whether a {@link DeepPage} has proved that, whichever commits its queries have reported. */
+  private boolean hasOrderedCommits;
+
   /** Set at the request's timeout, after which nothing waits for its rows. */
   boolean isAnswered;
 
@@ -157,6 +160,9 @@ final class PageRead {
 
   /** The proxy's own comparison of an age has the round trip as its margin of error. */
   private long measureCommitAgeNanos() {
+    if (hasOrderedCommits) {
+      return ShardReply.NO_COMMIT;
+    }
     long commitStartNanos = queries.getCommitStartNanos();
     if (pageStart == null) {
       return cache.loop.ticker().nanoTime() - commitStartNanos;
@@ -214,13 +220,9 @@ final class PageRead {
   /** Returns null unless a current listing has the page. */
   private @Nullable FrozenPage tryFreezePage(
       PageCall.Lookup lookup, List<PendingWrites.Entry> awaitedWrites) {
-    arrivalVersions = null;
-    Listing listing = cache.findListing(lookup, Listing.Key.of(request), plan.getComparator());
+    Listing listing = findCurrentListing(lookup);
     Listing.Snapshot snapshot = listing == null ? null : listing.getSnapshot();
-    if (listing == null
-        || snapshot == null
-        || !listing.key.group().equals(request.group())
-        || !isCurrent(listing)) {
+    if (listing == null || snapshot == null) {
       return null;
     }
     int start = plan.countRowsBeforePage(snapshot.rows(), lookup);
@@ -232,17 +234,51 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readFromShards() {
-    if (policy.isShared()) {
-      return queries.refusePage(DECLINED);
-    }
+    return (policy.isShared() ? readDeepPage() : queryAllShards())
+        .thenApply(rows -> rows.copyRows(0, request.rowCount()));
+  }
+
+  private CompletableFuture<SortedRows> queryAllShards() {
     return queries
         .createMerge(
             queries.createReader(request.call().query().statement(), request.call().parameters()),
             /* hasBucketColumn= */ false,
             request.rowCount(),
             request.rowCount())
-        .readAllShards()
-        .thenApply(rows -> rows.copyRows(0, request.rowCount()));
+        .readAllShards();
+  }
+
+  /** Leaves the page to a global index or the proxy unless a {@link DeepPage} can validate it. */
+  private CompletableFuture<SortedRows> readDeepPage() {
+    PageCall.Lookup lookup = request.call().lookup();
+    Listing listing =
+        lookup == null || request.call().indexLookup() != null ? null : findCurrentListing(lookup);
+    if (listing == null
+        || listing.key.prefix().projection() == null
+        || !cache.deepPageBudget.tryAcquire(assignments.size())) {
+      return queries.refusePage(DECLINED);
+    }
+    awaitedListing = null;
+    var page = new DeepPage(cache, listing, plan, request);
+    return queryAllShards()
+        .thenCompose(
+            rows ->
+                page.validatePage(rows)
+                    .thenApply(
+                        isValid -> {
+                          hasOrderedCommits = isValid;
+                          return rows;
+                        }))
+        .whenComplete((_, _) -> page.stopObserving());
+  }
+
+  /** Returns null unless the request's listing has every write until now. */
+  private @Nullable Listing findCurrentListing(PageCall.Lookup lookup) {
+    arrivalVersions = null;
+    Listing listing = cache.findListing(lookup, Listing.Key.of(request), plan.getComparator());
+    return listing != null && listing.key.group().equals(request.group()) && isCurrent(listing)
+        ? listing
+        : null;
   }
 
   private CompletableFuture<RowBatch> readThroughCache(PageCall.Lookup lookup) {

@@ -92,6 +92,10 @@ class PageSimulation implements PageSource {
   long schemaVersion = 1;
   boolean servesReads = true;
   boolean isFeedPaused;
+
+  /** What each query reports for its table. The observer narrows it to the partition. */
+  long tableCommitAgeNanos = ShardReply.NO_COMMIT;
+
   private IndexSimulation index;
 
   /** The pages whose entries came from the index. */
@@ -486,8 +490,8 @@ class PageSimulation implements PageSource {
           events.add(
               () ->
                   replySink.accept(
-                      createReply(
-                          rows, readsEntries || call.statement().sql().startsWith("prefix"))));
+                      createReply(rows, readsEntries || call.statement().sql().startsWith("prefix"))
+                          .withCommitAge(tableCommitAgeNanos)));
         });
   }
 
@@ -499,7 +503,7 @@ class PageSimulation implements PageSource {
     return values.toArray(byte[][]::new);
   }
 
-  private ShardReply createReply(List<List<Long>> rows, boolean hasBucketColumn) {
+  private ShardReply.Completed createReply(List<List<Long>> rows, boolean hasBucketColumn) {
     return new ShardReply.Completed(
         RowBatch.encodeRows(rows.stream().map(row -> encodeRow(row, hasBucketColumn)).toList()),
         "",
