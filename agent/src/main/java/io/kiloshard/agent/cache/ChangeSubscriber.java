@@ -15,6 +15,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -395,7 +396,7 @@ final class ChangeSubscriber {
 
     /** Returns the hashes of the changed partitions that are not cached. */
     private List<Long> applyChanges(List<ChangeBatch.Change> changes) {
-      var uncachedHashes = new ArrayList<Long>();
+      var changedHashes = new LinkedHashSet<Long>();
       for (ChangeBatch.Change change : changes) {
         switch (change) {
           case ChangeBatch.PartitionChange(
@@ -414,9 +415,7 @@ final class ChangeSubscriber {
             if (row == null && !network.receivesPages(partitionHash)) {
               cache.evictPartition(partitionHash);
             }
-            if (cache.evictUnreadListings(partitionHash)) {
-              uncachedHashes.add(partitionHash);
-            }
+            changedHashes.add(partitionHash);
           }
           case ChangeBatch.TableChange(BucketSet buckets, TableName table) ->
               cache.invalidateTable(buckets, table);
@@ -426,7 +425,9 @@ final class ChangeSubscriber {
           case ChangeBatch.WatchConfirmation(long watchHash) -> confirmWatch(watchHash);
         }
       }
-      return uncachedHashes;
+      // A stall's backlog counts once, because no page could read the listing meanwhile.
+      changedHashes.removeIf(hash -> !cache.evictUnreadListings(hash));
+      return List.copyOf(changedHashes);
     }
 
     private void applyLag(ChangeBatch.IndexLag change) {

@@ -32,8 +32,11 @@ final class Listing {
   private static final int MIN_CHANGE_CAPACITY = 128;
   private static final int CHANGE_CAPACITY_PER_SHARD = 8;
 
-  /** During a shared refresh, more changes are kept until the listing's own size reaches this. */
-  private static final int MAX_REFRESH_CHANGE_BYTES = 4 << 20;
+  /**
+   * A shared listing keeps more changes, as of a slow refresh or a stall, until its own size
+   * reaches this.
+   */
+  private static final int MAX_BACKLOG_BYTES = 4 << 20;
 
   /**
    * Everything other than the stored rows and the schema that decides the result of a prefix query.
@@ -117,8 +120,8 @@ final class Listing {
   /** Completes when the newest of those readers has stored its snapshot or has failed. */
   CompletableFuture<?> lastRefresh = CompletableFuture.completedFuture(true);
 
-  /** The writes that other agents have published since the last read. */
-  int unreadWriteCount;
+  /** The batches with its changes that other agents have sent since the last read. */
+  int unreadBatchCount;
 
   /** The writes since its creation, which bound how far a cursor has been displaced. */
   long writeCount;
@@ -221,7 +224,7 @@ final class Listing {
     long oldBytes = ownBytes;
     changes.add(new Change(bucket, oldVersion, newVersion, row, commitStartNanos));
     ownBytes += CHANGE_OVERHEAD_BYTES + row.length;
-    removeChanges(getMaxChangeCount());
+    removeChanges(getMaxChangeCount(), /* keepsBacklog= */ hasSharedRefreshes);
     return ownBytes - oldBytes;
   }
 
@@ -257,13 +260,14 @@ final class Listing {
     snapshot = new Snapshot(rows, versions, commitStartNanos);
     appliedChanges.addAll(changes);
     changes.clear();
-    removeChanges(refreshCount == 0 ? 0 : getMaxChangeCount());
+    removeChanges(
+        refreshCount == 0 ? 0 : getMaxChangeCount(), /* keepsBacklog= */ isAwaitingRefresh());
     return true;
   }
 
-  private void removeChanges(int remainingCount) {
+  private void removeChanges(int remainingCount, boolean keepsBacklog) {
     while (appliedChanges.size() + changes.size() > remainingCount
-        && !(isAwaitingRefresh() && ownBytes <= MAX_REFRESH_CHANGE_BYTES)) {
+        && !(keepsBacklog && ownBytes <= MAX_BACKLOG_BYTES)) {
       Change oldest = (appliedChanges.isEmpty() ? changes : appliedChanges).removeFirst();
       ownBytes -= CHANGE_OVERHEAD_BYTES + oldest.row().length;
     }

@@ -103,7 +103,7 @@ public final class PageCache {
   @Nullable Listing findListing(PageCall.Lookup lookup, Listing.Key key, RowComparator comparator) {
     for (Listing listing : listingsByPartition.getOrDefault(lookup.partitionHash(), List.of())) {
       if (listing.key.matchesQuery(key)) {
-        listing.unreadWriteCount = 0;
+        listing.unreadBatchCount = 0;
         applyInvalidations(listing);
         if (listing.applyChanges(comparator)) {
           updateSize(listing);
@@ -216,7 +216,7 @@ public final class PageCache {
   }
 
   /**
-   * Counts a write from another agent, and evicts the listings whose updates have cost more than
+   * Counts a batch from another agent, and evicts the listings whose updates have cost more than
    * reading them again would. Returns true if the partition has no listing afterwards.
    */
   boolean evictUnreadListings(long partitionHash) {
@@ -224,7 +224,7 @@ public final class PageCache {
     for (int index = listings.size() - 1; index >= 0; index--) {
       Listing listing = listings.get(index);
       if (!listing.isAwaitingRefresh()
-          && ++listing.unreadWriteCount > listing.getMaxChangeCount()) {
+          && ++listing.unreadBatchCount > listing.getMaxChangeCount()) {
         evictListing(listings.remove(index));
       }
     }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TransactionId;
-import io.kiloshard.core.shard.ShardReply;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -89,10 +89,12 @@ class DeepPageTest {
     readPage(simulation, replies::add);
     simulation.runAllEvents();
     simulation.advanceTime(1);
-    var transaction = new ShardRequest.Participation(new TransactionId(0, 1), Isolation.READ_COMMITTED, true, 1);
+    var transaction =
+        new ShardRequest.Participation(new TransactionId(0, 1), Isolation.READ_COMMITTED, true, 1);
     CommitObserver observer = simulation.observers.getFirst();
     observer.observeStatement(
-        PageSimulation.createWrite(0, BucketSet.of(0), PageSimulation.createRowScope(true), transaction),
+        PageSimulation.createWrite(
+            0, BucketSet.of(0), PageSimulation.createRowScope(true), transaction),
         _ -> {},
         (_, sink) -> sink.accept(simulation.createWriteReply(PAGE_KEYS.getFirst(), 1, false)));
     observer.markPending(transaction.id(), _ -> false);

@@ -93,6 +93,25 @@ class LeaseRevocationTest {
   }
 
   @Example
+  void busyListingSurvivesTheBacklogOfAPause() {
+    SharedPageSimulation simulation = createWarmSimulation(4, false);
+    simulation.pauseSubscribers();
+    for (int writeCount = 1; writeCount <= 1_000; writeCount++) {
+      long key = (1_000L + writeCount) * PageSimulation.PARTITION_COUNT;
+      simulation.bucketByKey.put(key, simulation.returnsRowFromNextWrite() ? writeCount % 8 : 0);
+      simulation.startWrite(key, false, false);
+      simulation.runAllEvents();
+    }
+    simulation.resumeConnections();
+    simulation.runAllEvents();
+
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+
+    assertThat(simulation.queriedShardIds).containsOnly(0);
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
   void pagesDoNotWaitForOnePausedWitness() {
     SharedPageSimulation simulation = createWarmSimulation(4, false);
     simulation.pauseAgent(1);

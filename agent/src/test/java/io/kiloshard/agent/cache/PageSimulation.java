@@ -295,6 +295,12 @@ class PageSimulation implements PageSource {
         });
   }
 
+  /** Tests whether the next {@link #startWrite} has one bucket and a scope with its row. */
+  boolean returnsRowFromNextWrite() {
+    int value = writtenKeys.size() + 1;
+    return value % 20 < 18 && value % 7 != 6;
+  }
+
   static WriteScope createRowScope(boolean isDelete) {
     return new WriteScope(
         List.of(TABLE),

@@ -205,9 +205,8 @@ class SharedPageServiceTest {
     simulation.countQueriesOfRead(0, NO_CURSOR);
     for (int writeCount = 1; writeCount <= 1_000; writeCount++) {
       long key = (1_000L + writeCount) * PageSimulation.PARTITION_COUNT;
-      // These writes return no row in the simulation, so they go to the shard that is stale anyway.
-      boolean invalidates = writeCount % 20 >= 18 || writeCount % 7 == 6;
-      simulation.bucketByKey.put(key, invalidates ? 0 : writeCount % 4);
+      // Writes without a row go to the shard that is stale anyway.
+      simulation.bucketByKey.put(key, simulation.returnsRowFromNextWrite() ? writeCount % 4 : 0);
       simulation.startWrite(key, false, false);
       simulation.runAllEvents();
       if (getsPagesMeanwhile && writeCount % 50 == 0) {
