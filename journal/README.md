@@ -55,6 +55,7 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [move-protocol](move-protocol.md) | Logical replication, with the source's release as the commit point |
 | [exact-moves](exact-moves.md) | Text under fixed settings, with checksums before the cutover |
+| [chunked-moves](chunked-moves.md) | Short snapshots over ranges of pages; changed rows of a partly copied table are copied again |
 | [copied-row-checks](copied-row-checks.md) | A copy suspends CHECK constraints inside its transaction |
 | [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the layout version |
 | [ddl-under-load](ddl-under-load.md) | A schema change invalidates only the plans and pages of its tables |
@@ -246,6 +247,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Ordinary statements of ORMs were refused](bugs/orm-statements-refused.md)
 - [An outer join lost its unmatched rows](bugs/outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bugs/overload-outlasts-slow-shard.md)
+- [A move failed after DROP ATTRIBUTE on a global index's key](bugs/dropped-attribute-stops-moves.md)
 - [`pg_restore --jobs` omitted a global index](bugs/parallel-restore-omits-global-index.md)
 - [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bugs/parse-uses-outdated-types.md)
 - [A busy agent reported too few CPUs](bugs/pinned-agent-reports-few-cpus.md)
