@@ -213,6 +213,10 @@ final class ChangeSubscriber {
     }
   }
 
+  boolean hasConfirmedWatch(long partitionHash) {
+    return pollers.stream().noneMatch(poller -> poller.unconfirmedWatches.contains(partitionHash));
+  }
+
   /** See {@link PageSource#watchIndex}. */
   CompletableFuture<Boolean> watchIndex(int tableSlot, long partitionHash) {
     long watchHash = IndexLags.getWatchHash(tableSlot, partitionHash);

@@ -3,8 +3,12 @@ package io.kiloshard.agent.cache;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
+import io.kiloshard.core.shard.WrittenRow;
+import io.kiloshard.pgwire.value.DataRows;
+import io.kiloshard.pgwire.value.RowCursor;
 import io.netty.util.concurrent.Ticker;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +17,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Observes a shared listing's writes while the shards are queried for a page beyond its rows. A
- * busy listing always has a commit during those queries, so a proxy's own would end in a cut. If no
- * such commit falls within the page, it is exact as of the queries' start. See
- * journal/slow-caching-agent.md. Confined to the event loop.
+ * Observes a partition's writes, through any shared listing of it, while the shards are queried for
+ * a page beyond the cached rows. A busy listing always has a commit during those queries, so a
+ * proxy's own would end in a cut. If no such commit falls within the page, it is exact as of the
+ * queries' start. See journal/slow-caching-agent.md. Confined to the event loop.
  */
 final class DeepPage implements Listing.WriteObserver {
-  private static final int MAX_WRITTEN_ROW_COUNT = 1024;
+  private static final int MAX_WRITTEN_ROW_COUNT = 8192;
 
   /**
    * Keeps these queries to about a quarter of what an event loop can send. Proxies run the rest.
@@ -55,15 +59,20 @@ final class DeepPage implements Listing.WriteObserver {
   private final PagePlan plan;
   private final ReadPage request;
   private final PageCall.Lookup lookup;
+  private final PageQuery.Projection projection;
   private final long creationTime;
 
-  /** The written rows that follow the cursor. */
-  private final List<byte[]> writtenRows = new ArrayList<>();
+  private final List<WrittenRow> writtenRows = new ArrayList<>();
 
   private boolean hasUnknownWrite;
 
-  /** {@code listing} must be current, which proves that all its shards publish its writes. */
-  DeepPage(PageCache cache, Listing listing, PagePlan plan, ReadPage request) {
+  private DeepPage(
+      PageCache cache,
+      Listing listing,
+      PagePlan plan,
+      ReadPage request,
+      PageQuery.Projection projection) {
+    this.projection = projection;
     this.cache = cache;
     this.listing = listing;
     this.plan = plan;
@@ -73,13 +82,31 @@ final class DeepPage implements Listing.WriteObserver {
     listing.writeObservers.add(this);
   }
 
+  /** Returns null if the request's writes cannot be observed, or the budget is exhausted. */
+  static @Nullable DeepPage tryObserve(
+      PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
+    PageCall.Lookup lookup = request.call().lookup();
+    PageQuery.Prefix prefix = request.call().query().prefix();
+    if (lookup == null || prefix == null || prefix.projection() == null) {
+      return null;
+    }
+    Listing listing =
+        cache.findAnyListing(lookup.partitionHash(), prefix.table(), request.group().getBuckets());
+    return listing != null
+            && source.hasConfirmedWatch(lookup.partitionHash())
+            && cache.deepPageBudget.tryAcquire(request.group().getAssignments().size())
+        ? new DeepPage(cache, listing, plan, request, prefix.projection())
+        : null;
+  }
+
   @Override
-  public void recordWrite(int bucket, byte @Nullable [] row, long startNanos) {
-    if (row == null || writtenRows.size() == MAX_WRITTEN_ROW_COUNT) {
+  public void recordWrite(int bucket, @Nullable WrittenRow row, long startNanos) {
+    if (row == null
+        || !row.format().table().equals(listing.key.prefix().table())
+        || !row.format().projection().sortColumns().equals(projection.sortColumns())
+        || writtenRows.size() == MAX_WRITTEN_ROW_COUNT) {
       hasUnknownWrite = true;
-    } else if (plan.countRowsBeforePage(
-            new SortedRows(new byte[][] {row}, new short[1], 1, true), lookup)
-        == 0) {
+    } else {
       writtenRows.add(row);
     }
   }
@@ -106,8 +133,17 @@ final class DeepPage implements Listing.WriteObserver {
     listing.writeObservers.remove(this);
   }
 
-  private boolean isWithinPage(byte[] row, SortedRows page) {
-    var cursor = plan.getComparator().createCursor(new RowBatch(row, 0, row.length, 1));
-    return page.coversRows(page.findRowIndex(0, cursor, false) + 1);
+  /** The row can have another select list and other formats. Its sort keys are last and binary. */
+  private boolean isWithinPage(WrittenRow row, SortedRows page) {
+    byte[][] values = new byte[projection.columns().size()][];
+    int writtenCount = DataRows.getColumnCount(row.data(), 0);
+    for (int distance = 1; distance <= projection.sortColumns().size(); distance++) {
+      values[values.length - distance] = DataRows.copyValue(row.data(), 0, writtenCount - distance);
+    }
+    RowBatch keys = RowBatch.encodeRows(List.<byte[][]>of(values));
+    RowCursor cursor = plan.getComparator().createCursor(keys);
+    var single = new SortedRows(new byte[][] {cursor.copyRow()}, new short[1], 1, true);
+    return plan.countRowsBeforePage(single, lookup) == 0
+        && page.coversRows(page.findRowIndex(0, cursor, false) + 1);
   }
 }

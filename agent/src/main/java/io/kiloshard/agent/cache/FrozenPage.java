@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
+import io.kiloshard.core.shard.WrittenRow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +54,13 @@ final class FrozenPage implements Listing.WriteObserver {
   }
 
   @Override
-  public void recordWrite(int bucket, byte @Nullable [] row, long startNanos) {
+  public void recordWrite(int bucket, @Nullable WrittenRow row, long startNanos) {
     if (!isAwaitingShard(bucket)) {
       return;
     }
-    if (row == null) {
+    if (row == null || !listing.acceptsRow(row)) {
       hasUnknownWrite = true;
-    } else if (rows.putRow(row, bucket, plan.getComparator(), Integer.MAX_VALUE)
+    } else if (rows.putRow(row.data(), bucket, plan.getComparator(), Integer.MAX_VALUE)
         >= plan.countRowsBeforePage(rows, lookup)) {
       commitStartNanos = CommitStarts.selectLater(commitStartNanos, startNanos);
     }

@@ -85,7 +85,7 @@ final class Listing {
   /** A page in progress that needs the listing's writes one by one. */
   interface WriteObserver {
     /** {@code row} is null if the written rows of the shard that has {@code bucket} are unknown. */
-    void recordWrite(int bucket, byte @Nullable [] row, long startNanos);
+    void recordWrite(int bucket, @Nullable WrittenRow row, long startNanos);
   }
 
   /** The only difference between two versions of a shard's rows. */

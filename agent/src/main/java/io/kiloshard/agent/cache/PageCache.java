@@ -114,6 +114,17 @@ public final class PageCache {
     return null;
   }
 
+  /** Returns a listing of any query that gets the partition's writes in {@code buckets}. */
+  @Nullable Listing findAnyListing(long partitionHash, TableName table, BucketSet buckets) {
+    return listingsByPartition.getOrDefault(partitionHash, List.of()).stream()
+        .filter(
+            listing ->
+                listing.key.prefix().table().equals(table)
+                    && listing.key.group().getBuckets().containsAll(buckets))
+        .findFirst()
+        .orElse(null);
+  }
+
   /**
    * Replaces {@code old} by a listing for {@code group}. A move changes no row, so a shard is stale
    * only if one of its buckets was stale or absent before.
@@ -199,15 +210,15 @@ public final class PageCache {
         if (index < 0 || listing.writeTimes[index] == clock) {
           continue;
         }
-        byte[] data =
-            row != null && buckets.size() == 1 && listing.acceptsRow(row) ? row.data() : null;
+        WrittenRow bucketRow = buckets.size() == 1 ? row : null;
         for (Listing.WriteObserver observer : listing.writeObservers) {
-          observer.recordWrite(bucket, data, commitStartNanos);
+          observer.recordWrite(bucket, bucketRow, commitStartNanos);
         }
-        if (data != null) {
+        if (bucketRow != null && listing.acceptsRow(bucketRow)) {
           chargeBytes(
               listing,
-              listing.addChange(bucket, listing.writeTimes[index], clock, data, commitStartNanos));
+              listing.addChange(
+                  bucket, listing.writeTimes[index], clock, bucketRow.data(), commitStartNanos));
         }
         listing.writeTimes[index] = clock;
       }

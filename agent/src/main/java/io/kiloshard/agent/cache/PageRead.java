@@ -220,9 +220,13 @@ final class PageRead {
   /** Returns null unless a current listing has the page. */
   private @Nullable FrozenPage tryFreezePage(
       PageCall.Lookup lookup, List<PendingWrites.Entry> awaitedWrites) {
-    Listing listing = findCurrentListing(lookup);
+    arrivalVersions = null;
+    Listing listing = cache.findListing(lookup, Listing.Key.of(request), plan.getComparator());
     Listing.Snapshot snapshot = listing == null ? null : listing.getSnapshot();
-    if (listing == null || snapshot == null) {
+    if (listing == null
+        || snapshot == null
+        || !listing.key.group().equals(request.group())
+        || !isCurrent(listing)) {
       return null;
     }
     int start = plan.countRowsBeforePage(snapshot.rows(), lookup);
@@ -250,16 +254,14 @@ final class PageRead {
 
   /** Leaves the page to a global index or the proxy unless a {@link DeepPage} can validate it. */
   private CompletableFuture<SortedRows> readDeepPage() {
-    PageCall.Lookup lookup = request.call().lookup();
-    Listing listing =
-        lookup == null || request.call().indexLookup() != null ? null : findCurrentListing(lookup);
-    if (listing == null
-        || listing.key.prefix().projection() == null
-        || !cache.deepPageBudget.tryAcquire(assignments.size())) {
+    DeepPage page =
+        request.call().indexLookup() != null
+            ? null
+            : DeepPage.tryObserve(cache, source, plan, request);
+    if (page == null) {
       return queries.refusePage(DECLINED);
     }
     awaitedListing = null;
-    var page = new DeepPage(cache, listing, plan, request);
     return queryAllShards()
         .thenCompose(
             rows ->
@@ -270,15 +272,6 @@ final class PageRead {
                           return rows;
                         }))
         .whenComplete((_, _) -> page.stopObserving());
-  }
-
-  /** Returns null unless the request's listing has every write until now. */
-  private @Nullable Listing findCurrentListing(PageCall.Lookup lookup) {
-    arrivalVersions = null;
-    Listing listing = cache.findListing(lookup, Listing.Key.of(request), plan.getComparator());
-    return listing != null && listing.key.group().equals(request.group()) && isCurrent(listing)
-        ? listing
-        : null;
   }
 
   private CompletableFuture<RowBatch> readThroughCache(PageCall.Lookup lookup) {

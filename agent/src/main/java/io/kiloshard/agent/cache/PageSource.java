@@ -25,6 +25,13 @@ public interface PageSource {
     return CompletableFuture.completedFuture(false);
   }
 
+  /**
+   * Tests whether all other agents already publish the writes of a partition that has a listing.
+   */
+  default boolean hasConfirmedWatch(long partitionHash) {
+    return false;
+  }
+
   /** Returns the latest time of an event whose age is in the reply to a query. */
   default long computeEventNanos(long ageNanos, long nowNanos) {
     return nowNanos - ageNanos;

@@ -234,6 +234,11 @@ final class SharedPageRead implements PageSource {
   }
 
   @Override
+  public boolean hasConfirmedWatch(long partitionHash) {
+    return subscriber.hasConfirmedWatch(partitionHash);
+  }
+
+  @Override
   public <T> CompletableFuture<T> runRefresh(Supplier<CompletableFuture<T>> read) {
     return subscriber.runRefresh(read);
   }

@@ -110,6 +110,21 @@ class DeepPageTest {
   }
 
   @Example
+  void proxyReadsThePageUntilAllAgentsPublishItsPartition() {
+    SharedPageSimulation simulation = createWarmSimulation(1);
+    simulation.countQueriesOfRead(1, NO_CURSOR);
+    simulation.countQueriesOfRead(1, CURSOR);
+    assertThat(simulation.refusedReadCount).isOne();
+
+    for (int round = 0; round < 3; round++) {
+      simulation.advanceTime(200);
+      simulation.runAllEvents();
+    }
+    assertThat(simulation.countQueriesOfRead(1, CURSOR)).isGreaterThanOrEqualTo(SHARD_COUNT);
+    assertThat(simulation.refusedReadCount).isOne();
+  }
+
+  @Example
   void proxiesReadThePagesBeyondTheBudget() {
     SharedPageSimulation simulation = createWarmSimulation(1);
     simulation.queryCount = 0;

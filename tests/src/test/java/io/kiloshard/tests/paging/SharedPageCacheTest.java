@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TestClusterBuilder;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** Repeats {@link PageCacheTest} with one agent caching each listing for all shards. */
 class SharedPageCacheTest extends PageCacheTest {
+  private static final String SHARD_QUERIES = "kiloshard_shared_page_shard_queries_total";
   private static final String REVOCATIONS = "kiloshard_shared_page_revocations_total";
 
   SharedPageCacheTest() throws SQLException {}
@@ -65,6 +67,22 @@ class SharedPageCacheTest extends PageCacheTest {
       schema.executeOnBoth("DELETE FROM orders WHERE id IN (-7001, -7002)");
     }
     assertThat(cluster.sumMetric(Role.AGENT, REVOCATIONS)).isGreaterThan(initialCount);
+  }
+
+  @Test
+  void agentReadsADeepPageWithAnotherSelectListThanItsListing() throws Exception {
+    String page =
+        "SELECT note, buyer, id FROM pages.orders WHERE merchant = 1 AND (at, id) < ('2025-12-31 23:45:00+00', 0) ORDER BY at DESC, id DESC LIMIT 20";
+    Polling.waitUntil(
+        "the caching agent queries the shards",
+        () -> {
+          warmCache();
+          double queryCount = cluster.sumMetric(Role.AGENT, SHARD_QUERIES);
+          assertThat(Sql.queryRows(reader, page))
+              .hasSize(20)
+              .isEqualTo(Sql.queryRows(schema.getOracleConnection(), page));
+          return cluster.sumMetric(Role.AGENT, SHARD_QUERIES) > queryCount;
+        });
   }
 
   @Test
