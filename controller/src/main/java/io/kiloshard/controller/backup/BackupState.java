@@ -1,5 +1,6 @@
 package io.kiloshard.controller.backup;
 
+import io.kiloshard.core.backup.WalPosition;
 import io.kiloshard.core.json.Json;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ public record BackupState(
     return new BackupState(
         formatVersion,
         newDirectory,
-        Math.max(System.currentTimeMillis(), requestMillis + 1),
+        // The request must follow each scheduled base backup, also after a clock was ahead.
+        Math.max(System.currentTimeMillis(), Math.max(requestMillis, lastPointMillis) + 1),
         completedRequestMillis,
         Objects.equals(directory, newDirectory) ? lastPointMillis : 0,
         null);
@@ -44,10 +46,7 @@ public record BackupState(
 
   BackupState withPoint(RestorePoint point) {
     long oldestBaseMillis =
-        point.shards().values().stream()
-            .mapToLong(RestorePoint.Position::baseMillis)
-            .min()
-            .orElseThrow();
+        point.shards().values().stream().mapToLong(WalPosition::baseMillis).min().orElseThrow();
     return new BackupState(
         formatVersion, directory, requestMillis, oldestBaseMillis, point.timeMillis(), null);
   }
