@@ -72,7 +72,7 @@ class SharedPageCacheTest extends PageCacheTest {
   @Test
   void agentReadsADeepPageWithAnotherSelectListThanItsListing() throws Exception {
     String page =
-        "SELECT note, buyer, id FROM pages.orders WHERE merchant = 1 AND (at, id) < ('2025-12-31 23:45:00+00', 0) ORDER BY at DESC, id DESC LIMIT 20";
+        "SELECT note, buyer, id FROM pages.orders WHERE merchant = 1 AND (at, id) < ('2025-12-31 23:45:00+00', 0) ORDER BY at DESC, id DESC, buyer DESC LIMIT 20";
     Polling.waitUntil(
         "the caching agent queries the shards",
         () -> {
