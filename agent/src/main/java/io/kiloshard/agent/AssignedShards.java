@@ -115,6 +115,20 @@ final class AssignedShards implements AutoCloseable {
                     new SqlException(
                         SqlState.UNDEFINED_OBJECT,
                         request.nodeName() + " is not the primary of a shard"));
+    try {
+      storeAcceptance(shard, table);
+    } catch (SQLException e) {
+      if (!SqlState.ADMIN_SHUTDOWN.equals(e.getSQLState())) {
+        throw e;
+      }
+      // An overlapping command has activated the shard, which terminates all older backends.
+      storeAcceptance(shard, table);
+    }
+    retryActivation(shard);
+    return new Empty();
+  }
+
+  private void storeAcceptance(ShardInfo shard, RoutingTable table) throws SQLException {
     var database = new ShardDatabase(context.getConfig(), shard.getPrimaryNode());
     try (Connection connection = database.openConnection();
         Connection autocommitConnection = database.openConnection()) {
@@ -134,8 +148,6 @@ final class AssignedShards implements AutoCloseable {
       OwnershipStore.adoptMoves(connection, table);
       connection.commit();
     }
-    retryActivation(shard);
-    return new Empty();
   }
 
   /**

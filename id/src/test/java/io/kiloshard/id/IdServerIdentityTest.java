@@ -152,7 +152,8 @@ class IdServerIdentityTest {
 
   @Test
   void refusedConnectionCountsOnlyIfTheLocalPortIsFree() throws Exception {
-    var witness = new Address("127.0.0.1", ports.getPort(90));
+    // No server has had this port, whose closed connections would keep it from being bound.
+    var witness = new Address("127.0.0.1", ports.getPort(97));
     try (var client = new ControlClient(RpcSecurity.from(config))) {
       var witnesses = new RpcWitnessClient(client, 0);
       // Like a server behind a rejecting firewall, this socket has the port and refuses
