@@ -38,6 +38,7 @@ public final class PageCache {
   private static final long REFILL_PERMIT_MILLIS = 50;
 
   final ReadLimiter refills;
+  final DeepPage.QueryBudget deepPageBudget;
   final IndexLags indexLags = new IndexLags();
 
   private final long maxBytes;
@@ -58,6 +59,7 @@ public final class PageCache {
     this.loop = loop;
     pendingWrites = new PendingWrites(loop);
     refills = new ReadLimiter(loop, REFILL_PERMIT_MILLIS);
+    deepPageBudget = new DeepPage.QueryBudget(loop.ticker());
     this.maxBytes = maxBytes;
   }
 
@@ -101,7 +103,7 @@ public final class PageCache {
   @Nullable Listing findListing(PageCall.Lookup lookup, Listing.Key key, RowComparator comparator) {
     for (Listing listing : listingsByPartition.getOrDefault(lookup.partitionHash(), List.of())) {
       if (listing.key.matchesQuery(key)) {
-        listing.unreadWriteCount = 0;
+        listing.unreadBatchCount = 0;
         applyInvalidations(listing);
         if (listing.applyChanges(comparator)) {
           updateSize(listing);
@@ -110,6 +112,17 @@ public final class PageCache {
       }
     }
     return null;
+  }
+
+  /** Returns a listing of any query that gets the partition's writes in {@code buckets}. */
+  @Nullable Listing findAnyListing(long partitionHash, TableName table, BucketSet buckets) {
+    return listingsByPartition.getOrDefault(partitionHash, List.of()).stream()
+        .filter(
+            listing ->
+                listing.key.prefix().table().equals(table)
+                    && listing.key.group().getBuckets().containsAll(buckets))
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -197,15 +210,15 @@ public final class PageCache {
         if (index < 0 || listing.writeTimes[index] == clock) {
           continue;
         }
-        byte[] data =
-            row != null && buckets.size() == 1 && listing.acceptsRow(row) ? row.data() : null;
-        for (FrozenPage page : listing.frozenPages) {
-          page.recordWrite(bucket, data, commitStartNanos);
+        WrittenRow bucketRow = buckets.size() == 1 ? row : null;
+        for (Listing.WriteObserver observer : listing.writeObservers) {
+          observer.recordWrite(bucket, bucketRow, commitStartNanos);
         }
-        if (data != null) {
+        if (bucketRow != null && listing.acceptsRow(bucketRow)) {
           chargeBytes(
               listing,
-              listing.addChange(bucket, listing.writeTimes[index], clock, data, commitStartNanos));
+              listing.addChange(
+                  bucket, listing.writeTimes[index], clock, bucketRow.data(), commitStartNanos));
         }
         listing.writeTimes[index] = clock;
       }
@@ -214,7 +227,7 @@ public final class PageCache {
   }
 
   /**
-   * Counts a write from another agent, and evicts the listings whose updates have cost more than
+   * Counts a batch from another agent, and evicts the listings whose updates have cost more than
    * reading them again would. Returns true if the partition has no listing afterwards.
    */
   boolean evictUnreadListings(long partitionHash) {
@@ -222,7 +235,7 @@ public final class PageCache {
     for (int index = listings.size() - 1; index >= 0; index--) {
       Listing listing = listings.get(index);
       if (!listing.isAwaitingRefresh()
-          && ++listing.unreadWriteCount > listing.getMaxChangeCount()) {
+          && ++listing.unreadBatchCount > listing.getMaxChangeCount()) {
         evictListing(listings.remove(index));
       }
     }

@@ -64,6 +64,9 @@ final class PageRead {
   private boolean awaitsRefillPermit;
   private boolean hasRefillPermit;
 
+  /** Whether a {@link DeepPage} has proved that, whichever commits its queries have reported. */
+  private boolean hasOrderedCommits;
+
   /** Set at the request's timeout, after which nothing waits for its rows. */
   boolean isAnswered;
 
@@ -157,6 +160,9 @@ final class PageRead {
 
   /** The proxy's own comparison of an age has the round trip as its margin of error. */
   private long measureCommitAgeNanos() {
+    if (hasOrderedCommits) {
+      return ShardReply.NO_COMMIT;
+    }
     long commitStartNanos = queries.getCommitStartNanos();
     if (pageStart == null) {
       return cache.loop.ticker().nanoTime() - commitStartNanos;
@@ -232,17 +238,40 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readFromShards() {
-    if (policy.isShared()) {
-      return queries.refusePage(DECLINED);
-    }
+    return (policy.isShared() ? readDeepPage() : queryAllShards())
+        .thenApply(rows -> rows.copyRows(0, request.rowCount()));
+  }
+
+  private CompletableFuture<SortedRows> queryAllShards() {
     return queries
         .createMerge(
             queries.createReader(request.call().query().statement(), request.call().parameters()),
             /* hasBucketColumn= */ false,
             request.rowCount(),
             request.rowCount())
-        .readAllShards()
-        .thenApply(rows -> rows.copyRows(0, request.rowCount()));
+        .readAllShards();
+  }
+
+  /** Leaves the page to a global index or the proxy unless a {@link DeepPage} can validate it. */
+  private CompletableFuture<SortedRows> readDeepPage() {
+    DeepPage page =
+        request.call().indexLookup() != null
+            ? null
+            : DeepPage.tryObserve(cache, source, plan, request);
+    if (page == null) {
+      return queries.refusePage(DECLINED);
+    }
+    awaitedListing = null;
+    return queryAllShards()
+        .thenCompose(
+            rows ->
+                page.validatePage(rows)
+                    .thenApply(
+                        isValid -> {
+                          hasOrderedCommits = isValid;
+                          return rows;
+                        }))
+        .whenComplete((_, _) -> page.stopObserving());
   }
 
   private CompletableFuture<RowBatch> readThroughCache(PageCall.Lookup lookup) {
