@@ -34,8 +34,8 @@ public final class IsolationCheck {
   public void admitStatement(PendingStatement statement, Runnable action) {
     Participation participation = statement.request.transaction();
     ReadScope scope = statement.request.readScope();
-    if (scope != null && scope.timestamp() != 0) {
-      statement.completeWithReply(SNAPSHOT_LOST);
+    if (statement.timestampRead != null) {
+      statement.timestampRead.admitStatement(statement, action);
     } else if (participation != null && participation.cutId() != 0) {
       // Writes and their constraint checks act on the newest rows.
       if (adoptCut(statement, participation.cutId())) {

@@ -59,6 +59,9 @@ public final class PendingStatement extends PendingRequest {
   /** The cut that the statement reads, if any. */
   @Nullable Cut cut;
 
+  /** Null unless the statement reads at a timestamp. */
+  public TimestampReads.@Nullable Attempt timestampRead;
+
   /** The commit of an autocommit write, while the statement is queued for a batch or in one. */
   public CommitHistory.@Nullable Commit batchedCommit;
 
@@ -179,6 +182,9 @@ public final class PendingStatement extends PendingRequest {
 
   /** Returns the snapshot that the statement's transaction must import, if any. */
   public @Nullable String getSnapshotName() {
+    if (timestampRead != null) {
+      return timestampRead.getSnapshotName();
+    }
     return cut == null ? null : cut.getSnapshotName();
   }
 
@@ -253,6 +259,9 @@ public final class PendingStatement extends PendingRequest {
   @Override
   ShardReply annotateReply(ShardReply reply) {
     profile.recordReply(reply);
+    if (timestampRead != null) {
+      return timestampRead.finishAttempt(this, reply);
+    }
     ReadScope scope = request.readScope();
     return scope != null && reply instanceof Completed completed
         ? describeSnapshot(completed, scope)

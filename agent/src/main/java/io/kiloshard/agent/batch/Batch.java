@@ -6,16 +6,20 @@ import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
+import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.pacing.ShardMetrics;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TableSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -105,20 +109,27 @@ final class Batch {
   private CompletableFuture<Outcome> commitWrites(
       ShardResources shard, Backend backend, BucketSet writtenBuckets) {
     setWritesMayBeVisible(true);
+    TableSet tables = TableSet.EMPTY;
+    BucketSet buckets = writtenBuckets;
+    for (PendingStatement write : statements.subList(readCount, statements.size())) {
+      tables = tables.union(write.profile.writtenTables);
+      buckets = write.request.buckets().isEmpty() ? BucketSet.ALL : buckets;
+    }
+    var writes = new WriteSet();
+    writes.addRows(new Footprint(tables, buckets, ShardCall.ANY_KEY));
     return shard
         .isolation()
-        .issueCommitTimestamp(writtenBuckets)
-        .thenCompose(
-            timestamp -> {
-              commitTimestamp = timestamp;
-              return shard.commits().commit(new OpenTransaction(backend), timestamp, List.of());
-            })
+        .commitLocally(
+            writes,
+            timestamp ->
+                shard.commits().commit(new OpenTransaction(backend), timestamp, List.of(), writes))
         .thenApply(
             reply -> {
               if (reply instanceof Failed(SqlException error)) {
                 return new Outcome(commands.size(), error);
               }
               commitCounter = ((Completed) reply).commitCounter();
+              commitTimestamp = ((Completed) reply).timestamp();
               return new Outcome(commands.size(), null);
             });
   }

@@ -72,14 +72,14 @@ public final class CommitPipeline {
    * @param decisions the requests of the cross-shard transactions that this commit decides
    */
   public CompletableFuture<ShardReply> commit(
-      OpenTransaction transaction, long timestamp, List<End> decisions) {
+      OpenTransaction transaction, long timestamp, List<End> decisions, WriteSet writes) {
     Command record = CommitRecords.createCommitRecord(timestamp, decisions);
     List<Command> commands =
         transaction.backend().isInTransaction()
             ? List.of(record, new Command(COMMIT))
             : List.of(record);
     return runLastExchange(transaction, commands)
-        .thenApply(error -> createCommitReply(error, record));
+        .thenApply(error -> createCommitReply(error, record, writes));
   }
 
   /** The same for a block whose locks on {@code writes} are released before its WAL is flushed. */
@@ -89,7 +89,7 @@ public final class CommitPipeline {
     List<Command> commands = List.of(new Command(SKIP_FLUSH), record, new Command(COMMIT));
     return asynchronousCommits
         .runCommit(writes, () -> runLastExchange(transaction, commands))
-        .thenApply(error -> createCommitReply(error, record));
+        .thenApply(error -> createCommitReply(error, record, writes));
   }
 
   /** Prepares a transaction block. A {@link Failed} reply means a rollback. */
@@ -102,10 +102,13 @@ public final class CommitPipeline {
     commands.add(Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"));
     return runLastExchange(transaction, commands)
         .thenApply(
-            error ->
-                error.isPresent()
-                    ? new Failed(error.get())
-                    : Completed.ofCommand("PREPARE TRANSACTION", counter.recordPrepare(record)));
+            error -> {
+              if (error.isPresent()) {
+                return new Failed(error.get());
+              }
+              writes.setXid(CommitRecords.findXid(record));
+              return Completed.ofCommand("PREPARE TRANSACTION", counter.recordPrepare(record));
+            });
   }
 
   /** {@code isAwaited} tells whether a client or another transaction is known to wait for it. */
@@ -168,9 +171,12 @@ public final class CommitPipeline {
             });
   }
 
-  private ShardReply createCommitReply(Optional<SqlException> error, Command record) {
-    return error.isPresent()
-        ? new Failed(error.get())
-        : Completed.ofCommand("COMMIT", counter.recordCommit(record));
+  private ShardReply createCommitReply(
+      Optional<SqlException> error, Command record, WriteSet writes) {
+    if (error.isPresent()) {
+      return new Failed(error.get());
+    }
+    writes.setXid(CommitRecords.findXid(record));
+    return Completed.ofCommand("COMMIT", counter.recordCommit(record));
   }
 }

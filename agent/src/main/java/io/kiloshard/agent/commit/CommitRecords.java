@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TransactionId;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -101,6 +102,16 @@ final class CommitRecords {
     return new Command(
         RECORD_DECISION,
         encodeDecision(FORMAT_VERSION + " decide", List.of(), List.of(), Map.of()));
+  }
+
+  /**
+   * Returns the ID of the committed or prepared transaction of {@code record}, or 0 if it has none.
+   */
+  static long findXid(Command record) {
+    List<byte[][]> rows = record.getRows().decodeRows();
+    return rows.isEmpty()
+        ? 0
+        : Long.parseLong(new String(rows.getFirst()[1], StandardCharsets.US_ASCII));
   }
 
   private static Parameters encodeDecision(

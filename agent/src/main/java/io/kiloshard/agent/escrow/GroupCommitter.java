@@ -174,7 +174,9 @@ final class GroupCommitter {
               writes,
               decisions,
               timestamp ->
-                  shard.commits().commit(new OpenTransaction(backend), timestamp, decisions));
+                  shard
+                      .commits()
+                      .commit(new OpenTransaction(backend), timestamp, decisions, writes));
     }
 
     private void finishMembers(ShardReply reply) {

@@ -27,6 +27,9 @@ public final class Fence {
   final WriteSet writes;
   final TableSet remoteTables;
 
+  /** Runs when a part that has been decided has ended. */
+  Runnable commitListener = () -> {};
+
   private final IsolationHost host;
   private final LongSupplier clock;
   private final PreparedName name;
@@ -141,6 +144,13 @@ public final class Fence {
     return awaitCondition(() -> timestamp >= minTimestamp || isUnreachable(), 0);
   }
 
+  /**
+   * The same as {@link #awaitOrder} for a read that holds no decision, and so can await it first.
+   */
+  CompletableFuture<Void> awaitOrderAbove(long readTimestamp) {
+    return awaitCondition(() -> timestamp > readTimestamp || isUnreachable(), INQUIRY_DELAY_MILLIS);
+  }
+
   void recordDecision(long commitTimestamp) {
     isDecided = true;
     timestamp = commitTimestamp;
@@ -149,6 +159,7 @@ public final class Fence {
 
   void markEnded() {
     hasEnded = true;
+    commitListener.run();
     notifyWaiters();
   }
 

@@ -67,10 +67,12 @@ public final class ShardIsolation {
   private final LinkedHashMap<TransactionId, Long> recentTimestamps = new LinkedHashMap<>();
   private final ShardClock clock;
   private final TimestampCeiling ceiling;
+  private final TimestampHistory timestampHistory;
   private boolean refusesTransactionCuts;
 
   public ShardIsolation(IsolationHost host, ShardClock clock) {
     this.clock = clock;
+    timestampHistory = new TimestampHistory(clock);
     ceiling = new TimestampCeiling(clock.getLastTimestamp(), host::storeCeiling);
     this.host = host;
     history = new CommitHistory(host::getNanos);
@@ -80,12 +82,23 @@ public final class ShardIsolation {
     return clock;
   }
 
+  public TimestampHistory getTimestampHistory() {
+    return timestampHistory;
+  }
+
   /**
-   * Issues the timestamp of a commit on this shard alone, whose statements have all run. PostgreSQL
-   * must get the commit as soon as the result is complete.
+   * Makes all later commits follow {@code timestamp}. Completes when the earlier ones on {@code
+   * rows} are visible, or with false if a decision shard is unreachable.
    */
-  public CompletableFuture<Long> issueCommitTimestamp(BucketSet writtenBuckets) {
-    return publishTimestamp(clock.issueTimestamp(), writtenBuckets);
+  public CompletableFuture<Boolean> awaitCommitsUpTo(long timestamp, Footprint rows) {
+    clock.observeTimestamp(timestamp);
+    var unresolved = new ArrayList<WriteSet>();
+    return awaitReachable(
+            fences.stream().filter(fence -> fence.writes.mayChange(rows)).toList(),
+            fence -> fence.awaitOrderAbove(timestamp),
+            unresolved)
+        .thenCombine(
+            timestampHistory.awaitCommitsUpTo(timestamp, rows), (_, _) -> unresolved.isEmpty());
   }
 
   /** Whether a statement with {@code footprint} would have to wait in {@link #passFences}. */
@@ -211,6 +224,7 @@ public final class ShardIsolation {
           .beginCommit(
               written, fence.remoteTables, fence.writes.remoteBuckets, fence.writes.commitStartTime)
           .finish();
+      fence.commitListener = timestampHistory.beginCommit(timestamp, fence.writes);
       fence.recordDecision(timestamp);
       if (fence.getName().isOneRound()) {
         rememberCommit(fence.getName().transactionId(), timestamp);
@@ -237,7 +251,9 @@ public final class ShardIsolation {
     if (decisions.isEmpty()) {
       Commit entry = beginLocalCommit(written);
       return awaitCommitStart(written.tables())
-          .thenCompose(_ -> sendCommit(entry, clock.issueTimestamp(), written, sender));
+          .thenRun(() -> entry.setMayBeVisible(true))
+          .thenCompose(_ -> commitLocally(writes, sender))
+          .whenComplete((_, _) -> entry.finish());
     }
     writes.commitStartTime = history.getTime();
     writes.remoteBuckets =
@@ -250,9 +266,18 @@ public final class ShardIsolation {
               decisions.forEach(request -> clock.observeTimestamp(request.timestamp()));
               var decision = new PendingDecision(writes, remoteTables, clock.issueTimestamp());
               decisions.forEach(request -> pendingDecisions.put(request.transactionId(), decision));
+              decision.end.thenRun(timestampHistory.beginCommit(decision.timestamp, writes));
               return cuts.awaitTurn(writes, remoteTables, decision.timestamp)
                   .thenCompose(_ -> sendDecision(decisions, decision, sender));
             });
+  }
+
+  /** The same without decisions, for writes that have passed {@link #awaitCommitStart}. */
+  public CompletableFuture<ShardReply> commitLocally(
+      WriteSet writes, LongFunction<CompletableFuture<ShardReply>> sender) {
+    long timestamp = clock.issueTimestamp();
+    Runnable endListener = timestampHistory.beginCommit(timestamp, writes);
+    return sendCommit(timestamp, writes, sender).whenComplete((_, _) -> endListener.run());
   }
 
   /**
@@ -284,7 +309,7 @@ public final class ShardIsolation {
     }
     if (isOpen.getAsBoolean()) {
       clock.observeTimestamp(minTimestamp);
-      return completedFuture(new Decision(Outcome.UNDECIDED, clock.getLastTimestamp()));
+      return completedFuture(new Decision(Outcome.UNDECIDED, clock.getLastTimestamp() + 1));
     }
     return decisionReader
         .get()
@@ -399,9 +424,11 @@ public final class ShardIsolation {
     Commit entry =
         history.beginCommit(
             writes.getUnion(), decision.remoteTables, writes.remoteBuckets, writes.commitStartTime);
-    return sendCommit(entry, decision.timestamp, writes.getUnion(), sender)
+    entry.setMayBeVisible(true);
+    return sendCommit(decision.timestamp, writes, sender)
         .thenApply(
             reply -> {
+              entry.finish();
               for (End request : requests) {
                 pendingDecisions.remove(request.transactionId());
                 if (reply instanceof Completed) {
@@ -414,14 +441,9 @@ public final class ShardIsolation {
   }
 
   private CompletableFuture<ShardReply> sendCommit(
-      Commit entry,
-      long timestamp,
-      Footprint written,
-      LongFunction<CompletableFuture<ShardReply>> sender) {
-    entry.setMayBeVisible(true);
-    return publishTimestamp(timestamp, written.buckets())
+      long timestamp, WriteSet writes, LongFunction<CompletableFuture<ShardReply>> sender) {
+    return publishTimestamp(timestamp, writes.getUnion().buckets())
         .thenCompose(sender::apply)
-        .whenComplete((_, _) -> entry.finish())
         .thenApply(
             reply ->
                 reply instanceof Completed completed ? completed.withTimestamp(timestamp) : reply);

@@ -23,6 +23,17 @@ public final class WriteSet {
   /** The time in the {@link CommitHistory} at which the shard was asked to prepare or to decide. */
   long commitStartTime;
 
+  /** The ID in PostgreSQL, once the transaction has written and is committed or prepared. */
+  private long xid;
+
+  public long getXid() {
+    return xid;
+  }
+
+  public void setXid(long newXid) {
+    xid = newXid;
+  }
+
   public void addRows(Footprint footprint) {
     extendUnion(footprint);
     if (footprints.size() == MAX_FOOTPRINT_COUNT) {
@@ -62,6 +73,11 @@ public final class WriteSet {
       }
     }
     return false;
+  }
+
+  /** Whether the commit can change what a statement with {@code footprint} reads, also by DDL. */
+  boolean mayChange(Footprint footprint) {
+    return hasLockedRows || overlaps(footprint);
   }
 
   public Footprint getUnion() {

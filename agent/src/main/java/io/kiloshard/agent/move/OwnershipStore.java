@@ -156,7 +156,7 @@ public final class OwnershipStore {
         () -> {
           Ownership current = ownership;
           // Copies and deletions of a move have no timestamps.
-          clock.raiseHorizon(clock.getLastTimestamp());
+          clock.raiseHorizon(clock.issueTimestamp());
           publisher.setOwnership(current.getOwned(), current.imports());
           runtime.getGate().setState(current.getOwned(), current.present(), current.claims());
           return publisher

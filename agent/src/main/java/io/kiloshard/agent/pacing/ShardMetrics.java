@@ -80,6 +80,10 @@ public final class ShardMetrics {
   }
 
   /** Registers a gauge until the runtime closes. {@code value} is read on an HTTP thread. */
+  public Counter createCounter(String name, String tagName, String tagValue) {
+    return registry.counter("kiloshard.agent." + name, tags.and(tagName, tagValue));
+  }
+
   public void addGauge(String name, Supplier<Number> value) {
     Gauge gauge = Gauge.builder("kiloshard.agent." + name, value).tags(tags).register(registry);
     runtime.addCloseHook(() -> registry.remove(gauge));

@@ -12,6 +12,7 @@ import io.kiloshard.agent.admission.RowQueues;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.SnapshotProbes;
 import io.kiloshard.agent.admission.StatementProfile;
+import io.kiloshard.agent.admission.TimestampReads;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
@@ -47,6 +48,7 @@ import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.QueryIds;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -71,6 +73,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
 public final class ShardExecutor {
@@ -92,6 +95,7 @@ public final class ShardExecutor {
   private final BatchQueues batchQueues;
 
   private final IsolationCheck isolationCheck;
+  private final TimestampReads timestampReads;
 
   private final EntryFence entryFence;
   private boolean draining;
@@ -102,6 +106,7 @@ public final class ShardExecutor {
     escrow = new ShardEscrow(shard);
     transactions = new TransactionTable(shard, escrow, this::runAutocommit);
     isolationCheck = new IsolationCheck(shard.isolation());
+    timestampReads = new TimestampReads(shard);
     entryFence = new EntryFence(shard.runtime().getEpoch());
     batchQueues = new BatchQueues(shard, transactions::executeAlone);
     stallDetector = new StallDetector(shard.runtime(), shard.requests());
@@ -181,12 +186,16 @@ public final class ShardExecutor {
               .observeStatement(
                   execute,
                   holdUntilDurable(execute, replySink),
-                  (observed, sink) -> executeStatement(origin, observed, false, sink));
+                  (observed, sink) -> executeRequest(origin, observed, sink));
       case ShardRequest.ReadPage _, ShardRequest.ReadSharedPage _ ->
           throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe ->
           executeStatement(
-              origin, convertDescribe(describe), true, replaceOutdatedError(describe, replySink));
+              origin,
+              convertDescribe(describe),
+              true,
+              null,
+              replaceOutdatedError(describe, replySink));
       case Fetch fetch ->
           transactions.fetchRows(
               requests.addRequest(
@@ -441,8 +450,24 @@ public final class ShardExecutor {
         0);
   }
 
+  private void executeRequest(Object origin, Execute request, Consumer<ShardReply> replySink) {
+    ReadScope scope = request.readScope();
+    if (scope == null || scope.timestamp() == 0) {
+      executeStatement(origin, request, false, null, replySink);
+    } else {
+      timestampReads.runRead(
+          scope.timestamp(),
+          replySink,
+          (attempt, sink) -> executeStatement(origin, request, false, attempt, sink));
+    }
+  }
+
   private void executeStatement(
-      Object origin, Execute request, boolean describeOnly, Consumer<ShardReply> replySink) {
+      Object origin,
+      Execute request,
+      boolean describeOnly,
+      TimestampReads.@Nullable Attempt timestampRead,
+      Consumer<ShardReply> replySink) {
     if (!shard.commitCounter().hasCommit(request.commitCounter())) {
       shard.witness().reportMissingCommit(shard.runtime(), request.commitCounter());
       replySink.accept(new NotExecuted(Reason.UNAVAILABLE));
@@ -467,6 +492,7 @@ public final class ShardExecutor {
                     getProfile(request.call().statement()),
                     describeOnly,
                     replySink));
+    statement.timestampRead = timestampRead;
     if (participation != null) {
       transactions.executeStatement(statement, participation);
     } else {

@@ -386,7 +386,7 @@ public final class Transaction extends TransactionPart {
     if (!commitsAsynchronously || changesCatalog || escrow.isUsed()) {
       return publishCommit(
           timestamp,
-          () -> backend.endTransaction(open -> commits.commit(open, timestamp, decisions)));
+          () -> backend.endTransaction(open -> commits.commit(open, timestamp, decisions, writes)));
     }
     // Without marks, the page cache would hold the next holder's reply until this commit has ended.
     CompletableFuture<Void> marked =

@@ -1,0 +1,228 @@
+package io.kiloshard.agent.admission;
+
+import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.isolation.TimestampHistory;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.snapshot.ConstructedSnapshots;
+import io.kiloshard.agent.snapshot.ConstructedSnapshots.Snapshot;
+import io.kiloshard.core.clock.AgentClock;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.micrometer.core.instrument.Counter;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a shard's reads at a timestamp, which hold no commit. A read waits for the commits up to
+ * its timestamp on its rows. It then joins a batch if those rows have no later commit, and
+ * otherwise imports a snapshot that hides the later ones. See docs/isolation.md. Confined to the
+ * event loop.
+ */
+public final class TimestampReads {
+  private static final long MAX_WAIT_MILLIS = 500;
+
+  /** Rows with a commit this recent would probably get another before a batch has read them. */
+  private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** How an attempt has ended. The first two are successes, and the third is repeated. */
+  private enum Outcome {
+    CURRENT_STATE,
+    SNAPSHOT,
+    OUTDATED,
+    UNSUPPORTED,
+    BELOW_HORIZON,
+    UNRESOLVED,
+    NO_SNAPSHOT
+  }
+
+  private final ShardResources shard;
+  private final ShardClock clock;
+  private final AgentClock agentClock;
+  private final TimestampHistory history;
+  private final ConstructedSnapshots snapshots;
+  private final Map<Outcome, Counter> counters = new EnumMap<>(Outcome.class);
+
+  /** Must be created before the shard's first commit. */
+  public TimestampReads(ShardResources shard) {
+    this.shard = shard;
+    ShardRuntime runtime = shard.runtime();
+    clock = shard.isolation().getClock();
+    agentClock = runtime.getAgent().getClock(runtime.getEventLoop());
+    history = shard.isolation().getTimestampHistory();
+    snapshots = new ConstructedSnapshots(runtime, shard.pool(), shard.isolation());
+    if (runtime.getAgent().getConfig().getBoolean(Setting.TIMESTAMP_READS)) {
+      history.enable();
+      runtime.startThread("snapshot-self-test", snapshots::runSelfTest);
+      shard.metrics().addGauge("constructs.snapshots", () -> snapshots.isAvailable() ? 1 : 0);
+    }
+  }
+
+  /** Runs a read through {@code executor}, which must give its statement the {@link Attempt}. */
+  public void runRead(
+      long timestamp,
+      Consumer<ShardReply> replySink,
+      BiConsumer<Attempt, Consumer<ShardReply>> executor) {
+    var first = new Attempt(timestamp, /* mayReadCurrentState= */ true);
+    executor.accept(
+        first,
+        reply -> {
+          if (first.isOutdated) {
+            executor.accept(new Attempt(timestamp, /* mayReadCurrentState= */ false), replySink);
+          } else {
+            replySink.accept(reply);
+          }
+        });
+  }
+
+  private void countOutcome(Outcome outcome) {
+    counters
+        .computeIfAbsent(
+            outcome,
+            _ ->
+                shard
+                    .metrics()
+                    .createCounter(
+                        "timestamp.reads", "outcome", outcome.name().toLowerCase(Locale.ROOT)))
+        .increment();
+  }
+
+  /** One execution of a read. */
+  public final class Attempt {
+    private final long timestamp;
+    private final boolean mayReadCurrentState;
+    private @Nullable Snapshot snapshot;
+    private boolean isAdmitted;
+    private boolean isOutdated;
+
+    private Attempt(long timestamp, boolean mayReadCurrentState) {
+      this.timestamp = timestamp;
+      this.mayReadCurrentState = mayReadCurrentState;
+    }
+
+    @Nullable String getSnapshotName() {
+      return snapshot == null ? null : snapshot.name();
+    }
+
+    /** Runs {@code action}, or refuses the statement instead. */
+    void admitStatement(PendingStatement statement, Runnable action) {
+      if (!history.isEnabled() || statement.mayWrite() || statement.request.transaction() != null) {
+        refuseStatement(statement, Outcome.UNSUPPORTED);
+        return;
+      }
+      snapshots.recordRead();
+      if (timestamp < clock.getHorizon()
+          || timestamp < agentClock.findHorizon(Math.max(timestamp, clock.getLastTimestamp()))) {
+        refuseStatement(statement, Outcome.BELOW_HORIZON);
+        return;
+      }
+      CompletableFuture<Void> ready =
+          shard
+              .isolation()
+              .awaitCommitsUpTo(timestamp, statement.getFootprint())
+              .thenCompose(
+                  isResolved ->
+                      isResolved
+                          ? chooseSnapshot(statement)
+                          : refuseStatement(statement, Outcome.UNRESOLVED));
+      if (!ready.isDone()) {
+        var timeout =
+            shard
+                .runtime()
+                .getEventLoop()
+                .schedule(
+                    () -> refuseStatement(statement, Outcome.UNRESOLVED),
+                    MAX_WAIT_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        ready.thenRun(() -> timeout.cancel(false));
+      }
+      statement.runAfter(
+          ready,
+          () -> {
+            isAdmitted = !statement.isFinished();
+            if (isAdmitted) {
+              action.run();
+            }
+          });
+    }
+
+    private CompletableFuture<Void> chooseSnapshot(PendingStatement statement) {
+      Footprint rows = statement.getFootprint();
+      boolean prefersCurrentState =
+          snapshots.isAvailable()
+              ? statement.isBatchable() && !history.mayHaveCommitAfter(timestamp - BUSY_NANOS, rows)
+              : !history.mayHaveCommitAfter(timestamp, rows);
+      if (statement.isFinished() || (mayReadCurrentState && prefersCurrentState)) {
+        return CompletableFuture.allOf();
+      }
+      return snapshots
+          .constructSnapshot(timestamp, rows)
+          .thenAccept(constructed -> adoptSnapshot(statement, constructed));
+    }
+
+    private void adoptSnapshot(PendingStatement statement, Optional<Snapshot> constructed) {
+      if (constructed.isEmpty()) {
+        refuseStatement(statement, Outcome.NO_SNAPSHOT);
+      } else if (statement.isFinished()) {
+        constructed.get().release().run();
+      } else {
+        snapshot = constructed.get();
+      }
+    }
+
+    /** Releases the snapshot, and replaces a reply that may not be the state at the timestamp. */
+    ShardReply finishAttempt(PendingStatement statement, ShardReply reply) {
+      if (snapshot != null) {
+        snapshot.release().run();
+      }
+      if (!isAdmitted || reply instanceof ShardReply.NotExecuted || statement.abortError != null) {
+        return reply;
+      }
+      Outcome outcome = findOutcome(statement, reply);
+      countOutcome(outcome);
+      isOutdated = outcome == Outcome.OUTDATED;
+      if (outcome != Outcome.CURRENT_STATE && outcome != Outcome.SNAPSHOT) {
+        return IsolationCheck.SNAPSHOT_LOST;
+      }
+      return reply instanceof Completed completed
+          ? completed.withQuietNanos(Long.MAX_VALUE)
+          : reply;
+    }
+
+    private Outcome findOutcome(PendingStatement statement, ShardReply reply) {
+      // DDL or a move may have overtaken the read.
+      if (timestamp < clock.getHorizon()) {
+        return Outcome.BELOW_HORIZON;
+      }
+      if (snapshot == null) {
+        return history.mayHaveCommitAfter(timestamp, statement.getFootprint())
+            ? Outcome.OUTDATED
+            : Outcome.CURRENT_STATE;
+      }
+      // The import fails if the file lists more transactions than the server can run.
+      return reply instanceof Failed(SqlException error)
+              && error.hasSqlState(SqlState.SERIALIZATION_FAILURE)
+          ? Outcome.NO_SNAPSHOT
+          : Outcome.SNAPSHOT;
+    }
+
+    private CompletableFuture<Void> refuseStatement(PendingStatement statement, Outcome outcome) {
+      if (!statement.isFinished()) {
+        countOutcome(outcome);
+        statement.completeWithReply(IsolationCheck.SNAPSHOT_LOST);
+      }
+      return CompletableFuture.allOf();
+    }
+  }
+}

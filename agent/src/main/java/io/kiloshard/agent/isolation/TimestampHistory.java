@@ -1,0 +1,113 @@
+package io.kiloshard.agent.isolation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The rows and PostgreSQL transaction IDs of a shard's recent commits, by timestamp. It records
+ * nothing until it is enabled. Confined to the event loop.
+ */
+public final class TimestampHistory {
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_COMMIT_COUNT = 20_000;
+  private static final Runnable NOT_RECORDED = () -> {};
+
+  /**
+   * One PostgreSQL transaction.
+   *
+   * @param maxTimestamp at least the timestamps of this commit and of all recorded before it
+   */
+  private record Commit(
+      long timestamp, long maxTimestamp, WriteSet writes, CompletableFuture<Void> end) {}
+
+  private final ShardClock clock;
+  private final Deque<Commit> commits = new ArrayDeque<>();
+  private final List<Commit> unfinishedCommits = new ArrayList<>();
+
+  /** The history has every commit above this. */
+  private long forgottenTimestamp = Long.MAX_VALUE;
+
+  TimestampHistory(ShardClock clock) {
+    this.clock = clock;
+  }
+
+  /** Must be called before the shard's first commit. */
+  public void enable() {
+    forgottenTimestamp = clock.getLastTimestamp();
+  }
+
+  public boolean isEnabled() {
+    return forgottenTimestamp != Long.MAX_VALUE;
+  }
+
+  /**
+   * Must be called as soon as the clock has issued or observed a commit's {@code timestamp}. The
+   * result must run when the commit has ended, and {@code writes} has its transaction ID if it has
+   * succeeded.
+   */
+  Runnable beginCommit(long timestamp, WriteSet writes) {
+    if (!isEnabled()) {
+      return NOT_RECORDED;
+    }
+    var commit = new Commit(timestamp, clock.getLastTimestamp(), writes, new CompletableFuture<>());
+    commits.add(commit);
+    unfinishedCommits.add(commit);
+    while (commits.size() > MAX_COMMIT_COUNT
+        || commits.getFirst().maxTimestamp < commit.maxTimestamp - RETENTION_NANOS) {
+      forgottenTimestamp = commits.removeFirst().maxTimestamp;
+    }
+    return () -> {
+      unfinishedCommits.remove(commit);
+      commit.end.complete(null);
+    };
+  }
+
+  /** Completes when the present commits up to {@code timestamp} on {@code rows} have ended. */
+  CompletableFuture<Void> awaitCommitsUpTo(long timestamp, Footprint rows) {
+    return awaitEnds(
+        unfinishedCommits.stream()
+            .filter(commit -> commit.timestamp <= timestamp && commit.writes.mayChange(rows))
+            .toList());
+  }
+
+  /** Tests whether {@code rows} may have a commit above {@code timestamp}. */
+  public boolean mayHaveCommitAfter(long timestamp, Footprint rows) {
+    return timestamp < forgottenTimestamp || !listCommitsAfter(timestamp, rows).isEmpty();
+  }
+
+  /**
+   * Returns the transaction IDs of all commits above {@code timestamp} on {@code rows} that can be
+   * visible now, or nothing if some are forgotten. An ID is known only when its commit has ended.
+   */
+  public CompletableFuture<Optional<long[]>> awaitXidsAfter(long timestamp, Footprint rows) {
+    if (timestamp < forgottenTimestamp) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    List<Commit> later = listCommitsAfter(timestamp, rows);
+    return awaitEnds(later)
+        .thenApply(
+            _ ->
+                Optional.of(
+                    later.stream()
+                        .mapToLong(commit -> commit.writes.getXid())
+                        .filter(xid -> xid != 0)
+                        .toArray()));
+  }
+
+  private List<Commit> listCommitsAfter(long timestamp, Footprint rows) {
+    return commits.reversed().stream()
+        .takeWhile(commit -> commit.maxTimestamp > timestamp)
+        .filter(commit -> commit.timestamp > timestamp && commit.writes.mayChange(rows))
+        .toList();
+  }
+
+  private static CompletableFuture<Void> awaitEnds(List<Commit> awaited) {
+    return CompletableFuture.allOf(
+        awaited.stream().map(Commit::end).toArray(CompletableFuture<?>[]::new));
+  }
+}

@@ -1,0 +1,2 @@
+-- The rows of SnapshotSelfTest.
+CREATE TABLE kiloshard.snapshot_test (id integer PRIMARY KEY);
