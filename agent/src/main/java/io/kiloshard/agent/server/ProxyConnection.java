@@ -12,6 +12,7 @@ import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.BusyPoller;
@@ -192,6 +193,11 @@ final class ProxyConnection implements RpcHandler, PageSource {
                 (reply, timestamp) -> loop.execute(() -> replySink.sendReply(reply, timestamp)));
           });
     }
+  }
+
+  @Override
+  public TimeInterval readClusterTime() {
+    return clock.readTime();
   }
 
   @Override
