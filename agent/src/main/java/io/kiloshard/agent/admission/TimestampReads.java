@@ -7,6 +7,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots.Snapshot;
 import io.kiloshard.core.clock.AgentClock;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -74,12 +75,14 @@ public final class TimestampReads {
       long timestamp,
       Consumer<ShardReply> replySink,
       BiConsumer<Attempt, Consumer<ShardReply>> executor) {
-    var first = new Attempt(timestamp, /* mayReadCurrentState= */ true);
+    long arrivalTime = agentClock.readTime().latest();
+    var first = new Attempt(timestamp, arrivalTime, /* mayReadCurrentState= */ true);
     executor.accept(
         first,
         reply -> {
           if (first.isOutdated) {
-            executor.accept(new Attempt(timestamp, /* mayReadCurrentState= */ false), replySink);
+            executor.accept(
+                new Attempt(timestamp, arrivalTime, /* mayReadCurrentState= */ false), replySink);
           } else {
             replySink.accept(reply);
           }
@@ -101,12 +104,14 @@ public final class TimestampReads {
   /** One execution of a read. */
   public final class Attempt {
     private final long timestamp;
+    private final long arrivalTime;
     private final boolean mayReadCurrentState;
     private @Nullable Snapshot snapshot;
     private boolean isAdmitted;
     private boolean isOutdated;
 
-    private Attempt(long timestamp, boolean mayReadCurrentState) {
+    private Attempt(long timestamp, long arrivalTime, boolean mayReadCurrentState) {
+      this.arrivalTime = arrivalTime;
       this.timestamp = timestamp;
       this.mayReadCurrentState = mayReadCurrentState;
     }
@@ -122,7 +127,22 @@ public final class TimestampReads {
         return;
       }
       snapshots.recordRead();
-      if (timestamp < clock.getHorizon()
+      // Observing a future timestamp would lengthen the reply waits of writes.
+      long delayNanos = agentClock.computeAdmissionDelayNanos(timestamp);
+      if (delayNanos == 0) {
+        awaitCommits(statement, action);
+      } else {
+        shard
+            .runtime()
+            .getEventLoop()
+            .schedule(() -> awaitCommits(statement, action), delayNanos, TimeUnit.NANOSECONDS);
+      }
+    }
+
+    private void awaitCommits(PendingStatement statement, Runnable action) {
+      if (statement.isFinished()
+          || arrivalTime == ClusterClock.UNKNOWN
+          || timestamp < clock.getHorizon()
           || timestamp < agentClock.findHorizon(Math.max(timestamp, clock.getLastTimestamp()))) {
         refuseStatement(statement, Outcome.BELOW_HORIZON);
         return;
@@ -196,7 +216,7 @@ public final class TimestampReads {
         return IsolationCheck.SNAPSHOT_LOST;
       }
       return reply instanceof Completed completed
-          ? completed.withQuietNanos(Long.MAX_VALUE)
+          ? completed.withQuietNanos(Long.MAX_VALUE).withTimestamp(arrivalTime)
           : reply;
     }
 

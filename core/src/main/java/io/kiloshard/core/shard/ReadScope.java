@@ -47,8 +47,8 @@ public record ReadScope(
 
   /**
    * Asks a read outside a transaction for exactly the commits up to {@code timestamp}. Its reply
-   * needs no validation. A shard that cannot serve it answers {@link
-   * ShardReply.Reason#SNAPSHOT_LOST}.
+   * needs no validation, and its timestamp is the agent's upper bound of the time at the request's
+   * arrival. A shard that cannot serve it answers {@link ShardReply.Reason#SNAPSHOT_LOST}.
    */
   public static ReadScope ofTimestamp(long timestamp) {
     return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, null, timestamp);

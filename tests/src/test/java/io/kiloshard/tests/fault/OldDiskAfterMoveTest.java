@@ -107,6 +107,8 @@ class OldDiskAfterMoveTest {
             "DROP OWNED BY kiloshard_mover; DROP ROLE kiloshard_mover",
             "DROP TABLE kiloshard.index_builds, kiloshard.round_markers CASCADE",
             "DROP FUNCTION kiloshard.begin_round, kiloshard.grant_row_access",
+            "DROP TABLE kiloshard.snapshot_test; DROP SEQUENCE kiloshard.timestamp_ceiling",
+            "ALTER TABLE kiloshard.decisions DROP timestamps",
             "UPDATE kiloshard.shard SET format_version = 3");
         assertThat(cluster.tryCommand("node", "accept-data-loss", "shard-0").errorOutput())
             .contains("an incomplete copy of the buckets [1023]");

@@ -6,6 +6,9 @@ import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.clock.ClusterClock;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.tests.harness.LoggedCommits;
 import io.kiloshard.tests.harness.LoggedCommits.RowVersion;
 import io.kiloshard.tests.harness.Sql;
@@ -14,51 +17,78 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Checks the timestamps in the shards' WAL after contended commits of every kind. */
+/**
+ * Checks the timestamps in the shards' WAL after contended commits of every kind, and the reads at
+ * a timestamp against them.
+ */
 class CommitTimestampTest {
   private static final int CLIENT_COUNT = 8;
   private static final int ROW_COUNT = 24;
   private static final String INCREMENT =
       "UPDATE counters SET version = version + 1, writer = ? WHERE id = ?";
 
+  /**
+   * The versions of the rows of {@code table} in {@code buckets}, as a read at {@code timestamp}
+   * saw them.
+   */
+  private record Read(String table, BucketSet buckets, long timestamp, List<List<String>> rows) {}
+
+  private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Integer> bucketsById = new HashMap<>();
   private final List<Thread> clients = new ArrayList<>();
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong lastWriter = new AtomicLong();
   private volatile boolean isStopped;
   private TestCluster cluster;
   private LoggedCommits log;
+  private TimestampReader reader;
 
   @AfterEach
   void stopCluster() throws InterruptedException {
-    try (var _ = cluster) {
+    try (var _ = cluster;
+        var _ = reader) {
       stopClients();
     }
   }
 
   @Test
-  void ordersCommitsAcrossCrashesJoinsAndMoves() throws Exception {
-    startCluster(TestCluster.builder().withShards(2).withAgents(2).withProxies(2).start());
+  void ordersCommitsAndReadsAcrossCrashesJoinsAndMoves() throws Exception {
+    startCluster(
+        TestCluster.builder()
+            .withShards(2)
+            .withAgents(2)
+            .withProxies(2)
+            .withSetting(Setting.TIMESTAMP_READS, true)
+            .start());
+    reader = new TimestampReader(cluster);
+    checkChosenTimestamps();
     startClients();
     for (String nodeName : List.of("proxy-0", "agent-0", "shard-1", "agent-1")) {
       cluster.killNode(nodeName);
       cluster.waitUntilReady();
-      waitForCommits();
+      waitForProgress();
     }
     cluster.runCommand("shard", "add", "--no-rebalance");
     log.createSlot("shard-2");
     stopClients();
     // The source gets far ahead of the target, and only the move tells the target so.
-    int bucket;
+    int bucket = bucketsById.get(1);
     try (Connection connection = cluster.openConnection()) {
-      bucket = (int) Sql.queryLong(connection, "SELECT kiloshard.get_bucket(1)");
       for (int count = 0; count < 100; count++) {
         executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), 1);
       }
@@ -67,13 +97,15 @@ class CommitTimestampTest {
     }
     startClients();
     cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-0");
-    waitForCommits();
+    waitForProgress();
     stopClients();
 
     for (String nodeName : List.of("shard-0", "shard-1", "shard-2")) {
       log.readSlot(nodeName);
+      checkIntegrity(nodeName);
     }
     checkLog();
+    checkReads();
   }
 
   @Test
@@ -112,10 +144,118 @@ class CommitTimestampTest {
           "CREATE TABLE totals (id int PRIMARY KEY, version bigint NOT NULL) WITH (shard_key = 'id')",
           "ALTER TABLE totals ALTER COLUMN version SET (escrow = true)",
           "INSERT INTO totals VALUES (1, 0), (2, 0)");
+      for (int id = 1; id <= ROW_COUNT; id++) {
+        bucketsById.put(
+            id, (int) Sql.queryLong(connection, "SELECT kiloshard.get_bucket(" + id + ")"));
+      }
     }
     log = new LoggedCommits(cluster);
     log.createSlot("shard-0");
     log.createSlot("shard-1");
+  }
+
+  /** A read at an earlier timestamp misses a later commit, and is refused after DDL. */
+  private void checkChosenTimestamps() throws SQLException {
+    BucketSet bucket = BucketSet.of(bucketsById.get(1));
+    int shardId = reader.getBuckets(0).containsAll(bucket) ? 0 : 1;
+    LongFunction<Optional<List<List<String>>>> readVersion =
+        timestamp ->
+            reader.readRows(
+                shardId,
+                bucket,
+                "counters",
+                "SELECT version FROM counters WHERE id = 1",
+                timestamp);
+    try (Connection connection = cluster.openConnection()) {
+      waitUntil(
+          "the shard serves an earlier timestamp",
+          () -> {
+            long timestamp = reader.readTimestamp();
+            String version =
+                Sql.queryString(connection, "SELECT version FROM counters WHERE id = 1");
+            waitUntil(
+                "the timestamp has passed",
+                () -> reader.readTimestamp() > timestamp + 2 * ClusterClock.MAX_WIDTH_NANOS);
+            executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), 1);
+            var rows = readVersion.apply(timestamp);
+            rows.ifPresent(found -> assertThat(found).containsExactly(List.of(version)));
+            return rows.isPresent();
+          });
+      long timestamp = reader.readTimestamp();
+      executeSql(connection, "CREATE INDEX ON counters (version)");
+      waitUntil(
+          "the shard serves the new schema",
+          () -> readVersion.apply(reader.readTimestamp()).isPresent());
+      assertThat(readVersion.apply(timestamp)).isEmpty();
+    }
+  }
+
+  /** Reads one row's bucket or a whole shard, at the present or up to 200 ms earlier. */
+  private void runReads(int seed) {
+    var random = new Random(seed);
+    while (!isStopped) {
+      int shardId = random.nextInt(3);
+      String table = random.nextInt(4) == 0 ? "totals" : "counters";
+      BucketSet buckets = reader.getBuckets(shardId);
+      if (random.nextBoolean()) {
+        buckets = buckets.intersect(BucketSet.of(bucketsById.get(random.nextInt(ROW_COUNT) + 1)));
+      }
+      if (!buckets.isEmpty()) {
+        long timestamp =
+            reader.readTimestamp() - (random.nextBoolean() ? 0 : random.nextLong(200_000_000));
+        String sql =
+            "SELECT id, version FROM "
+                + table
+                + (random.nextBoolean() ? "" : " WHERE version >= 0");
+        BucketSet readBuckets = buckets;
+        reader
+            .readRows(shardId, buckets, table, sql, timestamp)
+            .ifPresentOrElse(
+                rows -> reads.add(new Read(table, readBuckets, timestamp, rows)),
+                () -> LockSupport.parkNanos(1_000_000));
+      }
+    }
+  }
+
+  private void runVacuum() {
+    for (int round = 0; !isStopped; round++) {
+      try (Connection shard = cluster.openShardConnection("shard-" + round % 2)) {
+        executeSql(shard, "VACUUM FREEZE counters, totals");
+      } catch (SQLException expected) {
+        // The shard is down.
+      }
+      LockSupport.parkNanos(50_000_000);
+    }
+  }
+
+  private void checkReads() {
+    for (String table : List.of("counters", "totals")) {
+      for (int id = 1; id <= (table.equals("totals") ? 2 : ROW_COUNT); id++) {
+        String idText = Integer.toString(id);
+        var versionsByTimestamp = new TreeMap<>(Map.of(0L, 0L));
+        listVersions(table, idText)
+            .forEach(version -> versionsByTimestamp.put(version.timestamp(), version.version()));
+        for (Read read : reads) {
+          if (read.table().equals(table) && read.buckets().contains(bucketsById.get(id))) {
+            assertThat(
+                    read.rows().stream()
+                        .filter(row -> row.getFirst().equals(idText))
+                        .map(List::getLast))
+                .as("row %d in %s", id, read)
+                .containsExactly(
+                    versionsByTimestamp.floorEntry(read.timestamp()).getValue().toString());
+          }
+        }
+      }
+    }
+  }
+
+  private void checkIntegrity(String nodeName) throws SQLException {
+    try (Connection shard = cluster.openShardConnection(nodeName)) {
+      executeSql(shard, "CREATE EXTENSION amcheck SCHEMA public");
+      assertThat(Sql.queryRows(shard, "SELECT * FROM verify_heapam('counters')")).isEmpty();
+      Sql.queryRows(shard, "SELECT bt_index_check('counters_pkey', heapallindexed => true)");
+    }
   }
 
   private void checkLog() throws SQLException {
@@ -169,11 +309,18 @@ class CommitTimestampTest {
       int clientIndex = index;
       clients.add(Thread.ofVirtual().start(() -> runClient(clientIndex)));
     }
-    waitForCommits();
+    if (reader != null) {
+      clients.add(Thread.ofVirtual().start(() -> runReads(0)));
+      clients.add(Thread.ofVirtual().start(() -> runReads(1)));
+      clients.add(Thread.ofVirtual().start(this::runVacuum));
+    }
+    waitForProgress();
   }
 
-  private void waitForCommits() {
+  private void waitForProgress() {
     long expectedCount = commitCount.get() + 400;
+    int expectedReadCount = reader == null ? 0 : reads.size() + 100;
+    waitUntil("the shards serve reads", () -> reads.size() >= expectedReadCount);
     waitUntil("the clients commit", () -> commitCount.get() >= expectedCount);
   }
 
@@ -206,6 +353,9 @@ class CommitTimestampTest {
     int firstId = random.nextInt(1, ROW_COUNT);
     int kind = random.nextInt(6);
     connection.setAutoCommit(kind < 2);
+    if (kind == 2 || kind == 3) {
+      connection.setSavepoint();
+    }
     executeUpdate(connection, INCREMENT, writer, firstId);
     if (kind == 3 || kind == 4) {
       executeUpdate(connection, INCREMENT, writer, random.nextInt(firstId, ROW_COUNT) + 1);
