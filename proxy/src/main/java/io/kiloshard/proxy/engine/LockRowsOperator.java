@@ -152,7 +152,7 @@ record LockRowsOperator(
   }
 
   private Parameters bindCandidates(IntermediateResults results, RowBatch rows) {
-    var arrays = new ColumnArrays(candidates.node().columns());
+    var arrays = candidates.createArrays();
     arrays.appendRows(rows);
     return candidates.bindRows(results.getParameters(), arrays);
   }
