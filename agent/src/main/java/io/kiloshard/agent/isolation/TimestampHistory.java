@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 public final class TimestampHistory {
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_COMMIT_COUNT = 20_000;
-  private static final Runnable NOT_RECORDED = () -> {};
 
   /**
    * One PostgreSQL transaction.
@@ -52,7 +51,7 @@ public final class TimestampHistory {
    */
   Runnable beginCommit(long timestamp, WriteSet writes) {
     if (!isEnabled()) {
-      return NOT_RECORDED;
+      return () -> {};
     }
     var commit = new Commit(timestamp, clock.getLastTimestamp(), writes, new CompletableFuture<>());
     commits.add(commit);
