@@ -32,8 +32,11 @@ final class Listing {
   private static final int MIN_CHANGE_CAPACITY = 128;
   private static final int CHANGE_CAPACITY_PER_SHARD = 8;
 
-  /** During a shared refresh, more changes are kept until the listing's own size reaches this. */
-  private static final int MAX_REFRESH_CHANGE_BYTES = 4 << 20;
+  /**
+   * A shared listing keeps more changes, as of a slow refresh or a stall, until its own size
+   * reaches this.
+   */
+  private static final int MAX_BACKLOG_BYTES = 4 << 20;
 
   /**
    * Everything other than the stored rows and the schema that decides the result of a prefix query.
@@ -79,6 +82,12 @@ final class Listing {
   record PendingQuery(
       long version, int limit, CompletableFuture<RowBatch> rows, PageQueries owner) {}
 
+  /** A page in progress that needs the listing's writes one by one. */
+  interface WriteObserver {
+    /** {@code row} is null if the written rows of the shard that has {@code bucket} are unknown. */
+    void recordWrite(int bucket, @Nullable WrittenRow row, long startNanos);
+  }
+
   /** The only difference between two versions of a shard's rows. */
   private record Change(
       int bucket, long oldVersion, long newVersion, byte[] row, long commitStartNanos) {}
@@ -111,13 +120,13 @@ final class Listing {
   /** Completes when the newest of those readers has stored its snapshot or has failed. */
   CompletableFuture<?> lastRefresh = CompletableFuture.completedFuture(true);
 
-  /** The writes that other agents have published since the last read. */
-  int unreadWriteCount;
+  /** The batches with its changes that other agents have sent since the last read. */
+  int unreadBatchCount;
 
   /** The writes since its creation, which bound how far a cursor has been displaced. */
   long writeCount;
 
-  final List<FrozenPage> frozenPages = new ArrayList<>(0);
+  final List<WriteObserver> writeObservers = new ArrayList<>(0);
 
   long chargedBytes;
   boolean isEvicted;
@@ -215,7 +224,7 @@ final class Listing {
     long oldBytes = ownBytes;
     changes.add(new Change(bucket, oldVersion, newVersion, row, commitStartNanos));
     ownBytes += CHANGE_OVERHEAD_BYTES + row.length;
-    removeChanges(getMaxChangeCount());
+    removeChanges(getMaxChangeCount(), /* keepsBacklog= */ hasSharedRefreshes);
     return ownBytes - oldBytes;
   }
 
@@ -251,13 +260,14 @@ final class Listing {
     snapshot = new Snapshot(rows, versions, commitStartNanos);
     appliedChanges.addAll(changes);
     changes.clear();
-    removeChanges(refreshCount == 0 ? 0 : getMaxChangeCount());
+    removeChanges(
+        refreshCount == 0 ? 0 : getMaxChangeCount(), /* keepsBacklog= */ isAwaitingRefresh());
     return true;
   }
 
-  private void removeChanges(int remainingCount) {
+  private void removeChanges(int remainingCount, boolean keepsBacklog) {
     while (appliedChanges.size() + changes.size() > remainingCount
-        && !(isAwaitingRefresh() && ownBytes <= MAX_REFRESH_CHANGE_BYTES)) {
+        && !(keepsBacklog && ownBytes <= MAX_BACKLOG_BYTES)) {
       Change oldest = (appliedChanges.isEmpty() ? changes : appliedChanges).removeFirst();
       ownBytes -= CHANGE_OVERHEAD_BYTES + oldest.row().length;
     }

@@ -184,7 +184,7 @@ final class SharedPageRead implements PageSource {
     HeldLease lease = getLease(shardId);
     return lease.getGrant().schemaVersion() == catalogVersion
         && lease.hasCommit(commitCounter)
-        && !subscriber.isContested(buckets);
+        && !subscriber.claims.isContested(buckets);
   }
 
   @Override
@@ -231,6 +231,11 @@ final class SharedPageRead implements PageSource {
   @Override
   public CompletableFuture<Boolean> watchIndex(int tableSlot, long partitionHash) {
     return subscriber.watchIndex(tableSlot, partitionHash);
+  }
+
+  @Override
+  public boolean hasConfirmedWatch(long partitionHash) {
+    return subscriber.hasConfirmedWatch(partitionHash);
   }
 
   @Override
