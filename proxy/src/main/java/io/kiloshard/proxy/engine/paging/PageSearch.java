@@ -135,6 +135,7 @@ final class PageSearch {
         .thenCompose(
             outcome -> {
               if (outcome == Outcome.PROVEN) {
+                statements.getPositionEstimator().recordSuccess();
                 return CompletableFuture.completedFuture(Optional.of(merge.getOutput()));
               }
               statements.getPositionEstimator().recordFailure();

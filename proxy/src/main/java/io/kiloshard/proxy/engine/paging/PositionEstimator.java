@@ -19,7 +19,12 @@ final class PositionEstimator {
   private static final int MAX_ROWS_PER_SAMPLE = 4;
 
   /** The pages that are sampled after a wrong estimate, which has cost a round. */
-  private static final int FAILURE_PENALTY = 8;
+  private static final int MIN_PENALTY = 8;
+
+  private static final int MAX_PENALTY = 512;
+
+  /** Grows fourfold with each wrong estimate, and halves with each right one. */
+  private final AtomicInteger nextPenalty = new AtomicInteger(MIN_PENALTY);
 
   private final AtomicInteger remainingPenalty = new AtomicInteger();
 
@@ -48,6 +53,10 @@ final class PositionEstimator {
   }
 
   void recordFailure() {
-    remainingPenalty.set(FAILURE_PENALTY);
+    remainingPenalty.set(nextPenalty.getAndUpdate(penalty -> Math.min(4 * penalty, MAX_PENALTY)));
+  }
+
+  void recordSuccess() {
+    nextPenalty.updateAndGet(penalty -> Math.max(penalty / 2, MIN_PENALTY));
   }
 }

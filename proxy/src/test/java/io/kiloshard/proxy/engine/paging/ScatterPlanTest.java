@@ -126,6 +126,13 @@ class ScatterPlanTest {
     shards.statementCount = 0;
     assertThat(readPage(plan, shards, 5_000, 20)).isEqualTo(expected);
     assertThat(shards.statementCount).isLessThanOrEqualTo(firstCount - 8);
+
+    int sampledCount = shards.statementCount;
+    shards.statementCount = 0;
+    for (int count = 0; count < 200; count++) {
+      readPage(plan, shards, 5_000, 20);
+    }
+    assertThat(shards.statementCount).isLessThanOrEqualTo(197 * sampledCount + 3 * firstCount);
   }
 
   private static FakeShards createShards(
