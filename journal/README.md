@@ -87,6 +87,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [agent-event-loops](agent-event-loops.md) | Each shard belongs to one loop, and clients connect to that loop |
 | [local-sockets](local-sockets.md) | A Unix socket to a local agent; shared memory would save 4% at most |
 | [jit-options](jit-options.md) | A trap limit made lambdas slow, and compilers starved cold processes |
+| [aot-cache](aot-cache.md) | The distribution has trained classes and profiles, which raise the rate of the first 10 s by half |
 | [disk-bound-batches](disk-bound-batches.md) | A batch reads its pages serially, so cold data needs concurrent batches |
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |

@@ -81,3 +81,19 @@ These showed no gain beyond the noise of four or five such trials: a 0.1 ms time
 Confining the other threads also confined the one that runs the serial collector. It then waited behind backends, while the stopped loops'
 CPUs were idle. It now gets those CPUs. With one proxy of each kind in the same run at 35,000 ops/s, the last seven pauses had a
 median of 6.9 ms instead of 10.3.
+
+## Hosts with 4 to 7 CPUs
+
+Loops now pin themselves from 4 CPUs on. Polling and the compilers' normal priority still need 8. These are closed loops on 8 shards, with the generator on the same CPUs, in three alternating runs of 4 to 8 s.
+Five such experiments shared an otherwise idle 32-core host and its disk, and the later runs were less disturbed.
+
+| CPUs | Workload | Not pinned, ops/s | Pinned | Ratio of medians |
+|---|---|---|---|--:|
+| 4 | `checkout`, 64 connections | 2,841; 3,139; 3,596 | 3,674; 4,220; 5,386 | 1.34 |
+| 4 | Standard, 256 connections | 7,187; 7,535; 8,537 | 10,053; 11,435; 16,614 | 1.52 |
+| 6 | `checkout` | 3,793; 4,438; 4,690 | 6,543; 6,257; 8,816 | 1.47 |
+| 6 | Standard | 12,610; 11,651; 15,228 | 16,339; 20,463; 25,667 | 1.62 |
+| 4, with 6 proxies and 2 agents | `checkout` | 1,495; 1,025; 1,316 | 1,224; 1,250; 2,140 | 0.95 |
+| The same | Standard | 5,751; 5,640; 5,434 | 5,893; 4,595; 6,465 | 1.04 |
+
+With more loops than CPUs, the difference is within the noise. The pinned build also had the [smaller first fetches](offset-paging.md#estimated-positions), which gained nothing clear by themselves.

@@ -56,3 +56,15 @@ COPY of 4 million sorted rows from 64 shards, alternating, with a cold proxy on 
 |---|---|
 | One shard at a time | 32.9, 37.1, 35.6 |
 | Together | 21.6, 14.6, 21.4 |
+
+## Estimated positions
+
+Sampling skips the same rows as the last round, and beside writes both rounds need an exported cut. Hash placement gives a shard about m = offset ÷ shards of the skipped rows,
+so the first round now reads windows from m − 3√m to m + 3√m, if they hold no more rows than a search. A prototype gained 22% ±5 on a listing mix with evenly placed rows, on 8 shards.
+
+**That assumption fails for the main job.** Its buyers are Zipf-distributed, so the shards' parts of one merchant's rows differ by more than chance. On 8 shards, every tried estimate from OFFSET 1,200 on was wrong.
+With 8 sampled pages after each failure, pages at OFFSET 600 to 5,000 of the largest merchant fell from 806, 785 and 839 a second to 668, 727 and 744.
+That number now grows fourfold with each failure, up to 512. `ScatterPlanTest` counts 3 wrong estimates in 200 such pages instead of 22; the rate was not timed again. Remembering each shard's share would not help, since it differs by merchant.
+
+A new listing also has no read-ahead while under a quarter of its statement's requests find a listing. That showed no clear gain on `filtered_merchant_page`: 18,749, 23,767 and 25,737 ops/s before, and 23,701, 24,148 and 34,061 after, as the host became quieter.
+A margin of 1.5 standard deviations for the first fetch was not adopted: on 64 shards, about a fifth of the misses would need a second round (calculated).
