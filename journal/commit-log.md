@@ -17,6 +17,10 @@ Each shard opened, wrote, flushed and closed its own file, on its own thread. Wi
 Records start at block boundaries, so a torn one damages no other. The log alternates between two files of 4 MB, each of which begins with a checkpoint.
 A failed write continues with a checkpoint in the other file. The wait for ZooKeeper after an idle period became a future, since it would otherwise block all shards.
 
+The first version let the files grow by appending. On a full disk that write failed, and the commit was acknowledged without a record: after a crash of all nodes, a shard
+served a disk that lacked it. The per-shard files had not had this fault, because they were overwritten in place. Both files are now filled with zeros at the first checkpoint,
+and a record that does not fit into its file becomes a checkpoint in the other. `bench verify` cannot find this, because its `full_disk` fault also fails writes inside a file.
+
 ## Result
 
 A prototype without the transaction IDs gained 9% ±4 on a transactional mix with 8 shards on 4 cores, and the agent fell from 174 to 136 µs per operation.

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.durability;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -31,12 +32,12 @@ import org.slf4j.LoggerFactory;
  * The {@link RecordedCommits} of all of an agent's shards, on the agent's disk. One thread writes
  * the entries of all waiting shards as one record, with one flush.
  *
- * <p>The log alternates between two files, and overwrites them in place. Each begins with a
+ * <p>The log alternates between two preallocated files, so it also works on a full disk. Each begins with a
  * checkpoint of all shards, so the other file is obsolete once that is durable. See
  * journal/commit-log.md. Thread-safe.
  */
 final class CommitLog implements AutoCloseable {
-  /** The size at which the log continues in the other file. */
+  /** The size of each file, unless the disk lacks the space. */
   static final int FILE_BYTES = 4 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(CommitLog.class);
@@ -61,6 +62,7 @@ final class CommitLog implements AutoCloseable {
   private @Nullable FileChannel channel;
 
   private long fileOffset;
+  private long fileSize;
   private boolean isWriteFailing;
 
   CommitLog(Path directory) {
@@ -138,8 +140,9 @@ final class CommitLog implements AutoCloseable {
       return;
     }
     try {
-      if (channel != null && fileOffset < FILE_BYTES) {
-        writeRecord(channel, group.stream().map(PendingEntry::entry).toList());
+      ByteBuffer bytes = encodeRecord(group.stream().map(PendingEntry::entry).toList());
+      if (channel != null && fileOffset + bytes.remaining() <= fileSize) {
+        writeRecord(channel, bytes);
       } else {
         writeCheckpoint();
       }
@@ -162,7 +165,11 @@ final class CommitLog implements AutoCloseable {
     var entries = new ArrayList<Entry>();
     commitsByShardId.forEach(
         (shardId, commits) -> entries.add(new Entry(shardId, /* isIncrement= */ false, commits)));
-    writeRecord(channel, entries);
+    writeRecord(channel, encodeRecord(entries));
+    // If the space suffices for only one file, it must go to the one without a checkpoint.
+    allocateFile(fileIndex);
+    allocateFile(1 - fileIndex);
+    fileSize = channel.size();
     DurableFiles.syncPath(directory);
     fileIndex = 1 - fileIndex;
     if (isFirstWrite) {
@@ -170,8 +177,25 @@ final class CommitLog implements AutoCloseable {
     }
   }
 
-  private void writeRecord(FileChannel target, List<Entry> entries) throws IOException {
-    ByteBuffer bytes = new CommitLogRecord(++sequenceNumber, entries).encode();
+  /** A file that stays below {@link #FILE_BYTES} only makes checkpoints more frequent. */
+  private void allocateFile(int index) {
+    Path file = getFile(index);
+    long missingBytes = FILE_BYTES - file.toFile().length();
+    try {
+      if (missingBytes > 0) {
+        Files.write(file, new byte[(int) missingBytes], CREATE, APPEND);
+        DurableFiles.syncPath(file);
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot extend {} by {} bytes: {}", file, missingBytes, e.toString());
+    }
+  }
+
+  private ByteBuffer encodeRecord(List<Entry> entries) {
+    return new CommitLogRecord(++sequenceNumber, entries).encode();
+  }
+
+  private void writeRecord(FileChannel target, ByteBuffer bytes) throws IOException {
     while (bytes.hasRemaining()) {
       fileOffset += target.write(bytes, fileOffset);
     }

@@ -84,6 +84,31 @@ class CommitLogTest {
     assertStoredCommits(0, 1, 11);
   }
 
+  /** A write inside a file needs no free space. */
+  @Test
+  void firstWriteAllocatesBothFiles() {
+    try (var log = new CommitLog(directory)) {
+      writeEntry(log, 0, false, 1, 11);
+    }
+    assertThat(getFile(0)).hasSize(CommitLog.FILE_BYTES);
+    assertThat(getFile(1)).hasSize(CommitLog.FILE_BYTES);
+    assertStoredCommits(0, 1, 11);
+  }
+
+  @Test
+  void recordThatExceedsTheRestOfAFileGoesToTheOtherFile() {
+    int writeCount = CommitLog.FILE_BYTES / BLOCK_BYTES - 1;
+    long[] xids = LongStream.range(0, BLOCK_BYTES / Long.BYTES).toArray();
+    try (var log = new CommitLog(directory)) {
+      for (long number = 1; number <= writeCount; number++) {
+        writeEntry(log, 0, true, number);
+      }
+      writeEntry(log, 1, false, 5, xids);
+    }
+    assertThat(getFile(1)).hasSize(CommitLog.FILE_BYTES);
+    assertStoredCommits(1, 5, xids);
+  }
+
   @Test
   void convertsTheFilesOfVersion1() throws IOException {
     Path oldFile = directory.resolve("last-commits-3");
