@@ -1,5 +1,6 @@
 package io.kiloshard.tests.recovery;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
@@ -85,17 +86,9 @@ class CommitTimestampTest {
     }
     cluster.runCommand("shard", "add", "--no-rebalance");
     log.createSlot("shard-2");
-    stopClients();
-    // The source gets far ahead of the target, and only the move tells the target so.
     int bucket = bucketsById.get(1);
-    try (Connection connection = cluster.openConnection()) {
-      for (int count = 0; count < 100; count++) {
-        executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), 1);
-      }
-      cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-2");
-      executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), 1);
-    }
-    startClients();
+    cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-2");
+    waitForProgress();
     cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-0");
     waitForProgress();
     stopClients();
@@ -109,8 +102,12 @@ class CommitTimestampTest {
   }
 
   @Test
-  void ordersCommitsAcrossFailover() throws Exception {
+  void ordersCommitsAcrossFailoverAndMoveWithoutAClock() throws Exception {
     startCluster(TestCluster.builder().withShards(2).withStandbys(1).start());
+    cluster.stopNode("id-server-0");
+    waitUntil(
+        "no node has a clock",
+        () -> cluster.getStatus().get("clocks").findValues("width_micros").stream().allMatch(JsonNode::isNull));
     startClients();
     stopClients();
     log.readSlot("shard-0");
@@ -123,15 +120,22 @@ class CommitTimestampTest {
           "the shard serves reads",
           () -> Sql.tryExecuteSql(connection, "TABLE counters").equals("success"));
       log.createSlot("shard-0-standby-0");
-      // These commits use one shard each, and so learn no timestamp from another.
-      for (int id = 1; id <= ROW_COUNT; id++) {
-        executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), id);
-      }
+      incrementEachRow(connection);
+      // The new primary has continued from its ceiling, far ahead of the target.
+      cluster.runCommand("bucket", "move", Integer.toString(bucketsById.get(1)), "--to", "shard-1");
+      incrementEachRow(connection);
     }
 
     log.readSlot("shard-0-standby-0");
     log.readSlot("shard-1");
     checkLog();
+  }
+
+  /** These commits use one shard each, and so learn no timestamp from another. */
+  private void incrementEachRow(Connection connection) throws SQLException {
+    for (int id = 1; id <= ROW_COUNT; id++) {
+      executeUpdate(connection, INCREMENT, lastWriter.incrementAndGet(), id);
+    }
   }
 
   private void startCluster(TestCluster started) throws SQLException {
