@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves a shard's reads at a timestamp, which hold no commit. A read waits for the commits up to
  * its timestamp on its rows. It then joins a batch if those rows have no later commit, and
- * otherwise imports a snapshot that hides the later ones. See docs/agent.md. Confined to the
- * event loop.
+ * otherwise imports a snapshot that hides the later ones. See docs/agent.md. Confined to the event
+ * loop.
  */
 public final class TimestampReads {
   private static final long MAX_WAIT_MILLIS = 500;

@@ -1,12 +1,12 @@
 package io.kiloshard.tests.recovery;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketSet;
@@ -107,7 +107,9 @@ class CommitTimestampTest {
     cluster.stopNode("id-server-0");
     waitUntil(
         "no node has a clock",
-        () -> cluster.getStatus().get("clocks").findValues("width_micros").stream().allMatch(JsonNode::isNull));
+        () ->
+            cluster.getStatus().get("clocks").findValues("width_micros").stream()
+                .allMatch(JsonNode::isNull));
     startClients();
     stopClients();
     log.readSlot("shard-0");
