@@ -144,6 +144,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Moves and joins indexed rows with another schema's function](bugs/copy-indexes-with-other-function.md)
 - [A restart or failover failed transactions](bugs/crash-fails-transactions.md)
 - [A cursor called its functions, and kept its locks, at other times than PostgreSQL](bugs/cursor-calls-function-at-wrong-time.md)
+- [A cursor imported a cut's snapshot into a READ COMMITTED transaction](bugs/cursor-imports-cut.md)
 - [A locking cursor did not wait for escrow reservations](bugs/cursor-locks-reserved-row.md)
 - [Cursors had the wrong snapshot, savepoint or settings](bugs/cursor-state.md)
 - [Autocommit reads got 40001 just after an agent was killed](bugs/cut-read-fails-beside-lost-agent.md)
