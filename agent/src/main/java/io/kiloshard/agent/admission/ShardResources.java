@@ -4,7 +4,7 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.commit.CommitPipeline;
 import io.kiloshard.agent.durability.CommitCounter;
-import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.durability.DiskWitness;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;
@@ -27,7 +27,7 @@ public record ShardResources(
     CatalogBarrier barrier,
     CommitCounter commitCounter,
     CommitPipeline commits,
-    CommitWitness witness,
+    DiskWitness witness,
     RequestRegistry requests,
     RowQueues rowQueues,
     SnapshotProbes snapshotProbes,

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.durability;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.shard.PreparedName;
@@ -32,7 +33,7 @@ public final class CommitCounter {
   private final NavigableMap<Long, Long> startMarkByEpoch;
   private final RecentCommits recentCommits = new RecentCommits();
   private volatile long value;
-  private volatile long markNanos = System.nanoTime();
+  private volatile long markNanos = Environment.getNanos();
   private long version;
 
   private CommitCounter(NavigableMap<Long, Long> startMarkByEpoch, long acceptedEpoch) {
@@ -84,7 +85,7 @@ public final class CommitCounter {
     long counter = (epoch << EPOCH_SHIFT) + Math.ceilDiv(mark - startMark, MARK_STRIDE);
     if (counter > value) {
       value = counter;
-      markNanos = System.nanoTime();
+      markNanos = Environment.getNanos();
     }
     version++;
     return value;

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * copied to a local file and to ZooKeeper. {@link CommitRecorder} flushes them before each
  * acknowledgement, and {@link PartnerWitness} adds those that other shards store. Thread-safe.
  */
-public final class CommitWitness implements AutoCloseable {
+public final class CommitWitness implements DiskWitness, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommitWitness.class);
   private static final int FORMAT_VERSION = 1;
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
@@ -119,6 +119,7 @@ public final class CommitWitness implements AutoCloseable {
    * Marks the shard as stale and fails, unless it has every commit that is known of it. If its
    * server has restarted, this first waits for the witnesses that may know more than this agent.
    */
+  @Override
   public void checkShard(ShardRuntime runtime, CommitCounter history) throws SQLException {
     int shardId = runtime.getShardId();
     partners.loadCounters(runtime);
@@ -148,7 +149,7 @@ public final class CommitWitness implements AutoCloseable {
     checkedShards.put(shardId, new CheckedShard(runtime, history));
     checkCounters(runtime, history);
     histories.put(shardId, history);
-    var recorder = new CommitRecorder(runtime, history, log, metadataSaves);
+    var recorder = new CommitLogRecorder(runtime, history, log, metadataSaves);
     runtime.putService(CommitRecorder.class, recorder);
     runtime.awaitOnLoop(recorder::recordCommits);
   }
@@ -284,6 +285,7 @@ public final class CommitWitness implements AutoCloseable {
   }
 
   /** Restarts a runtime that lacks a commit. Its successor decides, from the shard's own tables. */
+  @Override
   public void reportMissingCommit(ShardRuntime runtime, long counter) {
     counters.put(runtime.getShardId(), counter);
     runtime.restart("commit " + counter + " is unknown in this epoch");

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.durability;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.AgentContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ final class MetadataSaves {
   /** Completes once ZooKeeper has a recent counter of {@code shardId}, unless it is unavailable. */
   CompletableFuture<Void> requireRecentCounter(int shardId) {
     Long markNanos = savedMarkNanosByShardId.get(shardId);
-    if ((markNanos != null && System.nanoTime() - markNanos < MAX_MARK_AGE.toNanos())
+    if ((markNanos != null && Environment.getNanos() - markNanos < MAX_MARK_AGE.toNanos())
         || isFailing
         || agent.findShard(shardId) == null
         || !agent.getMetadataStore().isConnected()) {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
@@ -31,7 +32,7 @@ final class RowCleaner {
   private final ShardRuntime runtime;
   private final OwnershipStore store;
   private final CopyScheduler scheduler;
-  private volatile long earliestStartNanos = System.nanoTime();
+  private volatile long earliestStartNanos = Environment.getNanos();
   private volatile boolean importWaiting;
   private volatile @Nullable String lastError;
 
@@ -42,7 +43,7 @@ final class RowCleaner {
   }
 
   void deferDeletion() {
-    earliestStartNanos = System.nanoTime() + DELAY_NANOS;
+    earliestStartNanos = Environment.getNanos() + DELAY_NANOS;
   }
 
   /** Skips the delay, because a bucket cannot return before its old rows are gone. */
@@ -58,7 +59,7 @@ final class RowCleaner {
   void deleteForeignRows() throws SQLException, InterruptedException {
     store.waitForForeignBuckets();
     BucketSet buckets = store.getOwnership().getDeletable();
-    if (buckets.isEmpty() || !importWaiting && System.nanoTime() - earliestStartNanos < 0) {
+    if (buckets.isEmpty() || !importWaiting && Environment.getNanos() - earliestStartNanos < 0) {
       return;
     }
     store.publishToGate();
@@ -173,10 +174,10 @@ final class RowCleaner {
     long fileNode = TablePages.queryFileNode(connection, table.name());
     long pageCount = TablePages.countPages(connection, table.name());
     for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
-      long startNanos = System.nanoTime();
+      long startNanos = Environment.getNanos();
       executeDelete(
           connection, deleteSql + TablePages.formatPageRange(end - PAGES_PER_STATEMENT, end));
-      throttle.sleepAfterDeletion(System.nanoTime() - startNanos);
+      throttle.sleepAfterDeletion(Environment.getNanos() - startNanos);
     }
     long startPage =
         hasUpdatingForeignKey(connection, table) ? 0 : Math.max(0, pageCount - PAGES_PER_STATEMENT);

@@ -5,7 +5,7 @@ import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.LeaseGrantor;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.SharedPageService;
-import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.durability.DiskWitness;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.CpuSampler;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -66,7 +66,7 @@ public final class AgentLoop {
   }
 
   /** Registers the request services of a shard that this loop owns. Blocks the caller. */
-  public void installShard(ShardRuntime runtime, CommitWitness witness) throws SQLException {
+  public void installShard(ShardRuntime runtime, DiskWitness witness) throws SQLException {
     LeaseGrantor.install(
         runtime, publisher, () -> runtime.getService(ShardExecutor.class).acceptsNewWork());
     ShardExecutor.install(runtime, witness, pacer, pinner, pages.getCache());

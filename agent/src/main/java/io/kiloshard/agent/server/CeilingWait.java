@@ -3,6 +3,7 @@ package io.kiloshard.agent.server;
 import static io.kiloshard.agent.isolation.TimestampCeiling.MAX_LEAD_NANOS;
 import static io.kiloshard.core.clock.ClusterClock.MAX_WIDTH_NANOS;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.clock.ClusterClock;
@@ -26,9 +27,9 @@ public final class CeilingWait {
         runtime.callOnLoop(
             () -> runtime.getService(ShardIsolation.class).getClock().getLastTimestamp());
     ClusterClock clock = runtime.getAgent().getClusterClock();
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     while (clock.getEarliest() < ceiling - MAX_WIDTH_NANOS
-        && System.nanoTime() - startNanos < MAX_WAIT_NANOS) {
+        && Environment.getNanos() - startNanos < MAX_WAIT_NANOS) {
       LockSupport.parkNanos(POLL_NANOS);
     }
     clock.reportTimestamp(ceiling);

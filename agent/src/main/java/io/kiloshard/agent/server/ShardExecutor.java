@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.EntryFence;
@@ -22,7 +23,7 @@ import io.kiloshard.agent.cache.PageCache;
 import io.kiloshard.agent.commit.CommitPipeline;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitMarker;
-import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.durability.DiskWitness;
 import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardClock;
@@ -110,7 +111,7 @@ public final class ShardExecutor {
   /** Loads the shard's state and registers its services. Blocks the caller. */
   public static void install(
       ShardRuntime runtime,
-      CommitWitness witness,
+      DiskWitness witness,
       BatchPacer pacer,
       LoopPinner pinner,
       PageCache pageCache)
@@ -258,7 +259,7 @@ public final class ShardExecutor {
   }
 
   public boolean hasBacklog() {
-    return batchQueues.hasBacklog(System.nanoTime());
+    return batchQueues.hasBacklog(Environment.getNanos());
   }
 
   boolean isIdle(boolean ignoresSessionLocks) {
@@ -563,7 +564,7 @@ public final class ShardExecutor {
   }
 
   private void removeExpired() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     long deadlineNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(QUEUE_TIMEOUT_MILLIS);
     shard
         .requests()

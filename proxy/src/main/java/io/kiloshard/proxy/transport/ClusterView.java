@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
@@ -169,14 +170,14 @@ public final class ClusterView {
   }
 
   public void expectRestart(List<Integer> shardIds) {
-    restart = new Restart(shardIds, System.nanoTime());
+    restart = new Restart(shardIds, Environment.getNanos());
   }
 
   /** Tests whether an outage of the shard is planned, so that statements wait for its end. */
   public boolean isRestarting(int shardId) {
     Restart current = restart;
     return current.shardIds().contains(shardId)
-        && System.nanoTime() - current.startNanos() < RESTART_TIMEOUT_NANOS;
+        && Environment.getNanos() - current.startNanos() < RESTART_TIMEOUT_NANOS;
   }
 
   /** Returns the highest commit counter seen from a shard, which exposes a stale disk. */
