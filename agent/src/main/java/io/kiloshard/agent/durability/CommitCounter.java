@@ -1,7 +1,7 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.shard.PreparedName;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.core.concurrent.Environment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

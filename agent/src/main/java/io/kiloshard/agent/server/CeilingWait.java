@@ -3,11 +3,10 @@ package io.kiloshard.agent.server;
 import static io.kiloshard.agent.isolation.TimestampCeiling.MAX_LEAD_NANOS;
 import static io.kiloshard.core.clock.ClusterClock.MAX_WIDTH_NANOS;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.clock.ClusterClock;
-import java.util.concurrent.locks.LockSupport;
+import io.kiloshard.core.concurrent.Environment;
 
 /**
  * Delays a shard's activation until cluster time has reached the ceiling from which its timestamps
@@ -30,7 +29,7 @@ public final class CeilingWait {
     long startNanos = Environment.getNanos();
     while (clock.getEarliest() < ceiling - MAX_WIDTH_NANOS
         && Environment.getNanos() - startNanos < MAX_WAIT_NANOS) {
-      LockSupport.parkNanos(POLL_NANOS);
+      Environment.sleepNanos(POLL_NANOS);
     }
     clock.reportTimestamp(ceiling);
   }

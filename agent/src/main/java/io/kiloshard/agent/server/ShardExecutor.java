@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.EntryFence;
@@ -37,6 +36,7 @@ import io.kiloshard.agent.transaction.InheritedTransactions;
 import io.kiloshard.agent.transaction.RuntimeIsolationHost;
 import io.kiloshard.agent.transaction.Transaction;
 import io.kiloshard.agent.transaction.TransactionTable;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;

@@ -3,6 +3,7 @@ package io.kiloshard.core.concurrent;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ public final class Environment {
     Instant getInstant();
 
     RandomGenerator getRandom();
+
+    void sleepNanos(long nanos);
 
     /** Runs {@code task} outside any event loop. */
     void startBlockingTask(Runnable task);
@@ -48,6 +51,15 @@ public final class Environment {
   /** Returns a generator that only the calling thread may use. */
   public static RandomGenerator getRandom() {
     return SOURCE.isBound() ? SOURCE.get().getRandom() : ThreadLocalRandom.current();
+  }
+
+  /** Blocks the caller. As {@link LockSupport#parkNanos} does, it can return early. */
+  public static void sleepNanos(long nanos) {
+    if (SOURCE.isBound()) {
+      SOURCE.get().sleepNanos(nanos);
+    } else {
+      LockSupport.parkNanos(nanos);
+    }
   }
 
   /** Runs {@code task}, which may block, on a new virtual thread. */

@@ -767,7 +767,8 @@ final class ReadValidator {
     client.getView().recordStatementCut();
     // A call that outlasts the hold must agree with snapshots that are older than the first call.
     getOrderCheck();
-    // An expired brief hold is replaced by snapshots, which the client's transaction must not import.
+    // An expired brief hold is replaced by snapshots, which the client's transaction must not
+    // import.
     boolean isBrief = current.briefHoldMillis() > 0 && !round.staysInTransaction;
     heldShardIds =
         shardIds.stream()

@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.transport;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.clock.TimeInterval;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;

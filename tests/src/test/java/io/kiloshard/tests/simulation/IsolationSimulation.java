@@ -1,4 +1,4 @@
-package io.kiloshard.tests.isolation;
+package io.kiloshard.tests.simulation;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -14,7 +14,7 @@ import io.kiloshard.proxy.transaction.CutCoordinator;
 import io.kiloshard.proxy.transaction.CutRequest;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardTransport;
-import io.kiloshard.tests.isolation.SimulatedAgent.Rows;
+import io.kiloshard.tests.simulation.SimulatedAgent.Rows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -35,13 +35,13 @@ import java.util.stream.Collectors;
  * Runs the production code of commits, their recovery, fences and cuts in virtual time. Proxies and
  * agents pause and crash. Every outcome is checked against promise P3, and every read against P2
  * and P7. All parts must commit at one timestamp, above the commits that they may have read.
+ * It has far more commits and crashes a second than the {@link ClusterSimulation}, which also validates reads.
  */
 final class IsolationSimulation {
   /** A protocol rule that the simulated environment breaks, to show that the checks notice. */
   enum Defect {
     NONE,
     NO_FENCES,
-    NO_VALIDATION,
     NO_HOLD_OF_PREPARED_COMMITS,
     NO_HOLD_OF_LOCAL_COMMITS,
     INQUIRY_RAISES_NO_CLOCK,
@@ -57,7 +57,7 @@ final class IsolationSimulation {
   }
 
   enum ReadKind {
-    CURRENT_STATE,
+    ONE_SHARD,
     STATEMENT_CUT,
     HELD_CUT,
     TRANSACTION_CUT
@@ -348,8 +348,8 @@ final class IsolationSimulation {
 
     void startRead(ReadKind kind, List<Integer> shardIds) {
       long startNanos = getNanos();
-      if (kind == ReadKind.CURRENT_STATE) {
-        readShards(kind, shardIds, 0, startNanos);
+      if (kind == ReadKind.ONE_SHARD) {
+        readShards(kind, shardIds.subList(0, 1), 0, startNanos);
         return;
       }
       boolean isBrief = kind == ReadKind.HELD_CUT && random.nextBoolean();
@@ -383,14 +383,7 @@ final class IsolationSimulation {
                   callAgent(node, shardId, agent -> agent.readRows(cutId))
                       .thenAccept(
                           reply ->
-                              reply
-                                  .filter(
-                                      rows ->
-                                          shardIds.size() == 1 && cutId == 0
-                                              || defect == Defect.NO_VALIDATION
-                                              || ReadScope.precedesStart(
-                                                  rows.quietNanos(), getNanos() - startNanos))
-                                  .ifPresent(rows -> accepted.put(shardId, rows))))
+                              reply.ifPresent(rows -> accepted.put(shardId, rows))))
           .thenRun(
               () -> {
                 if (accepted.size() == shardIds.size()) {

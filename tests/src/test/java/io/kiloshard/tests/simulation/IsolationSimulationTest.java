@@ -1,9 +1,9 @@
-package io.kiloshard.tests.isolation;
+package io.kiloshard.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.tests.isolation.IsolationSimulation.Defect;
-import io.kiloshard.tests.isolation.IsolationSimulation.ReadKind;
+import io.kiloshard.tests.simulation.IsolationSimulation.Defect;
+import io.kiloshard.tests.simulation.IsolationSimulation.ReadKind;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package io.kiloshard.tests.isolation;
+package io.kiloshard.tests.simulation;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,19 +9,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** Seeded virtual time, with ordered links and nodes that can pause. */
+/** Seeded virtual time, with ordered links and nodes that can pause or be slow. */
 final class SimulatedNetwork {
   private record Event(long nanos, long sequence, int node, Runnable task) {}
 
   private record Link(int source, int target) {}
 
+  private record Slowdown(int factor, long endNanos) {}
+
   final SplittableRandom random;
+
+  /** The share of messages, in percent, that take up to 20 ms. Steps have a tenth of it. */
+  int tailPercent = 10;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
   private final Map<Integer, Long> resumeNanosByNode = new HashMap<>();
   private final Map<Link, Long> lastDeliveryNanos = new HashMap<>();
+  private final Map<Integer, Slowdown> slowdownsByNode = new HashMap<>();
   private long nanos;
   private long sequence;
 
@@ -34,23 +40,45 @@ final class SimulatedNetwork {
   }
 
   void scheduleTask(int node, long delayMillis, Runnable task) {
-    addEvent(node, nanos + TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
+    scheduleTaskAt(node, nanos + TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
   }
 
   /** Completes on {@code node} after the duration of one step of its database. */
   CompletableFuture<Void> awaitDatabase(int node) {
-    return CompletableFuture.runAsync(() -> {}, task -> addEvent(node, nanos + drawDelay(), task));
+    return CompletableFuture.runAsync(
+        () -> {}, task -> scheduleTaskAt(node, nanos + drawDelay(), task));
   }
 
   void sendMessage(int source, int target, Runnable handler) {
-    addEvent(
+    scheduleTaskAt(
         target,
-        lastDeliveryNanos.merge(new Link(source, target), nanos + drawDelay(), Math::max),
+        lastDeliveryNanos.merge(
+            new Link(source, target),
+            nanos + drawDelay() * Math.max(getSlowdown(source), getSlowdown(target)),
+            Math::max),
         handler);
   }
 
   void pauseNode(int node, long millis) {
     resumeNanosByNode.merge(node, nanos + TimeUnit.MILLISECONDS.toNanos(millis), Math::max);
+  }
+
+  /**
+   * Multiplies the delays of the node's messages and steps by {@code factor}, for {@code millis}.
+   */
+  void slowDownNode(int node, int factor, long millis) {
+    slowdownsByNode.put(node, new Slowdown(factor, nanos + TimeUnit.MILLISECONDS.toNanos(millis)));
+  }
+
+  /** Returns the duration of one step of a statement: mostly microseconds, and up to 20 ms. */
+  long drawStepNanos(int node) {
+    return (1 + random.nextLong(random.nextInt(1000) < tailPercent ? 20_000_000 : 50_000))
+        * getSlowdown(node);
+  }
+
+  private int getSlowdown(int node) {
+    Slowdown slowdown = slowdownsByNode.get(node);
+    return slowdown != null && nanos < slowdown.endNanos() ? slowdown.factor() : 1;
   }
 
   void runFor(long millis) {
@@ -75,10 +103,10 @@ final class SimulatedNetwork {
 
   /** Mostly a fraction of a millisecond, with a tail of up to 20 ms. */
   private long drawDelay() {
-    return 1 + random.nextLong(random.nextInt(10) == 0 ? 20_000_000 : 600_000);
+    return 1 + random.nextLong(random.nextInt(100) < tailPercent ? 20_000_000 : 600_000);
   }
 
-  private void addEvent(int node, long dueNanos, Runnable task) {
+  void scheduleTaskAt(int node, long dueNanos, Runnable task) {
     events.add(new Event(dueNanos, sequence++, node, task));
   }
 }

@@ -1,4 +1,4 @@
-package io.kiloshard.tests.isolation;
+package io.kiloshard.tests.simulation;
 
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.recovery.DecisionCollector;
@@ -12,8 +12,8 @@ import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.TransactionId;
-import io.kiloshard.tests.isolation.IsolationSimulation.Defect;
-import io.kiloshard.tests.isolation.SimulatedDisk.DecisionRow;
+import io.kiloshard.tests.simulation.IsolationSimulation.Defect;
+import io.kiloshard.tests.simulation.SimulatedDisk.DecisionRow;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

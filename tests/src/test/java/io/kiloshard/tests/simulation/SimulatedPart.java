@@ -1,4 +1,4 @@
-package io.kiloshard.tests.isolation;
+package io.kiloshard.tests.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,7 +12,7 @@ import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.TransactionId;
-import io.kiloshard.tests.isolation.IsolationSimulation.Defect;
+import io.kiloshard.tests.simulation.IsolationSimulation.Defect;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

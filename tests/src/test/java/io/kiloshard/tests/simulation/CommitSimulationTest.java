@@ -1,8 +1,8 @@
-package io.kiloshard.tests.isolation;
+package io.kiloshard.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.tests.isolation.IsolationSimulation.Defect;
+import io.kiloshard.tests.simulation.IsolationSimulation.Defect;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

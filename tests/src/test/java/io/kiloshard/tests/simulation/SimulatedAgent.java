@@ -1,4 +1,4 @@
-package io.kiloshard.tests.isolation;
+package io.kiloshard.tests.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,7 +25,7 @@ import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
-import io.kiloshard.tests.isolation.IsolationSimulation.Defect;
+import io.kiloshard.tests.simulation.IsolationSimulation.Defect;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,7 +50,7 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
   private static final int MAX_PREPARED_COUNT = 16;
 
   /** The transactions that a read saw on one shard. */
-  record Rows(Set<TransactionId> visible, long quietNanos) {}
+  record Rows(Set<TransactionId> visible) {}
 
   final IsolationSimulation simulation;
   final int shardId;
@@ -126,12 +126,11 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
 
   CompletableFuture<Optional<Rows>> readRows(long cutId) {
     if (cutId == 0) {
-      var scope = new ReadScope(TABLE, TableSet.EMPTY, 0, true);
       return (simulation.defect == Defect.NO_FENCES
               ? CompletableFuture.allOf()
               : isolation.passFences(ROWS, () -> false))
           .thenCompose(_ -> copyVisible())
-          .thenApply(rows -> Optional.of(new Rows(rows, isolation.measureQuietNanos(ROWS, scope))));
+          .thenApply(rows -> Optional.of(new Rows(rows)));
     }
     Cut cut = isolation.findCut(cutId, ROWS);
     if (cut == null) {
@@ -140,9 +139,9 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
     String name = cut.getSnapshotName();
     return name != null
         ? completedFuture(
-            Optional.of(new Rows(snapshots.get(Integer.parseInt(name)), Long.MAX_VALUE)))
+            Optional.of(new Rows(snapshots.get(Integer.parseInt(name)))))
         : copyVisible()
-            .thenApply(rows -> Optional.of(new Rows(rows, cut.isHolding() ? Long.MAX_VALUE : 0)));
+            .thenApply(rows -> Optional.of(new Rows(rows)).filter(_ -> cut.isHolding()));
   }
 
   private CompletableFuture<ShardReply> endTransaction(End end) {

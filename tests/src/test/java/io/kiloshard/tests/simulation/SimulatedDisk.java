@@ -1,4 +1,4 @@
-package io.kiloshard.tests.isolation;
+package io.kiloshard.tests.simulation;
 
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;

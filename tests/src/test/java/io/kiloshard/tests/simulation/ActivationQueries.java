@@ -1,0 +1,73 @@
+package io.kiloshard.tests.simulation;
+
+import com.google.common.reflect.Reflection;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Answers the JDBC queries with which an agent loads the state of a {@link SimulatedPostgres}. Any
+ * other query fails the simulation, and needs a case here.
+ */
+final class ActivationQueries {
+  private ActivationQueries() {}
+
+  static Connection createConnection(SimulatedPostgres server) {
+    return Reflection.newProxy(
+        Connection.class, (_, _, arguments) -> createStatement(server, arguments));
+  }
+
+  private static PreparedStatement createStatement(SimulatedPostgres server, Object[] prepared) {
+    return Reflection.newProxy(
+        PreparedStatement.class,
+        (_, method, arguments) ->
+            method.getName().equals("executeQuery")
+                ? createResultSet(
+                    runQuery(server, (String) (prepared != null ? prepared : arguments)[0]))
+                : null);
+  }
+
+  private static ResultSet createResultSet(List<? extends List<?>> rows) {
+    var iterator = rows.iterator();
+    var currentRow = new ArrayList<Object>();
+    return Reflection.newProxy(
+        ResultSet.class,
+        (_, method, arguments) -> {
+          if (!method.getName().equals("next")) {
+            return arguments == null ? null : currentRow.get((int) arguments[0] - 1);
+          }
+          currentRow.clear();
+          return iterator.hasNext() && currentRow.addAll(iterator.next());
+        });
+  }
+
+  private static List<? extends List<?>> runQuery(SimulatedPostgres server, String sql) {
+    if (sql.contains("FROM kiloshard.epochs")) {
+      return server.startMarkByEpoch.entrySet().stream()
+          .map(epoch -> List.of(epoch.getKey(), epoch.getValue()))
+          .toList();
+    }
+    if (sql.startsWith("SELECT accepted_epoch")) {
+      return List.of(List.of(0L));
+    }
+    if (sql.startsWith("SELECT has_page_leases")) {
+      return List.of(List.of(false));
+    }
+    if (sql.contains("FROM kiloshard.timestamp_ceiling")) {
+      return List.of(List.of(server.timestampCeiling));
+    }
+    if (sql.startsWith("SELECT gid FROM pg_prepared_xacts")) {
+      return server.preparedByName.keySet().stream().map(List::of).toList();
+    }
+    if (sql.startsWith("SELECT DISTINCT n.nspname, c.relname")) {
+      return Workload.TABLES.stream().map(table -> List.of(table.schema(), table.name())).toList();
+    }
+    // No function exists, and a prepared transaction without footprints may have written any row.
+    if (sql.contains("pg_catalog.pg_proc") || sql.startsWith("WITH locks AS")) {
+      return List.of();
+    }
+    throw new UnsupportedOperationException("unknown query: " + sql);
+  }
+}
