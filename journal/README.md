@@ -23,6 +23,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads hold commits instead of importing snapshots |
 | [id-scheme](id-scheme.md) | Leased segments of time; the clock is only a hint |
 | [failover](failover.md) | Stock streaming replication, with commits waiting for all promotable standbys |
+| [backups-at-full-size](backups-at-full-size.md) | Agents archive, restores fetch on demand, and the archive stores its schedule |
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
 | [standby-rebuild](standby-rebuild.md) | The launcher spools WAL on the standby, and replays it offline until the slot suffices |
 | [stale-disk-detection](stale-disk-detection.md) | Commit counters, remembered by proxies, agents, ZooKeeper and partner shards |
@@ -57,6 +58,7 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [move-protocol](move-protocol.md) | Logical replication, with the source's release as the commit point |
 | [exact-moves](exact-moves.md) | Text under fixed settings, with checksums before the cutover |
+| [chunked-moves](chunked-moves.md) | Short snapshots over ranges of pages; changed rows of a partly copied table are copied again |
 | [copied-row-checks](copied-row-checks.md) | A copy suspends CHECK constraints inside its transaction |
 | [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the layout version |
 | [ddl-under-load](ddl-under-load.md) | A schema change invalidates only the plans and pages of its tables |
@@ -248,6 +250,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [Ordinary statements of ORMs were refused](bugs/orm-statements-refused.md)
 - [An outer join lost its unmatched rows](bugs/outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bugs/overload-outlasts-slow-shard.md)
+- [A move failed after DROP ATTRIBUTE on a global index's key](bugs/dropped-attribute-stops-moves.md)
 - [`pg_restore --jobs` omitted a global index](bugs/parallel-restore-omits-global-index.md)
 - [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bugs/parse-uses-outdated-types.md)
 - [A busy agent reported too few CPUs](bugs/pinned-agent-reports-few-cpus.md)
