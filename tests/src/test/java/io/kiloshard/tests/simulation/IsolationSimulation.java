@@ -2,7 +2,6 @@ package io.kiloshard.tests.simulation;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TableSet;
@@ -34,8 +33,9 @@ import java.util.stream.Collectors;
 /**
  * Runs the production code of commits, their recovery, fences and cuts in virtual time. Proxies and
  * agents pause and crash. Every outcome is checked against promise P3, and every read against P2
- * and P7. All parts must commit at one timestamp, above the commits that they may have read.
- * It has far more commits and crashes a second than the {@link ClusterSimulation}, which also validates reads.
+ * and P7. All parts must commit at one timestamp, above the commits that they may have read. It has
+ * far more commits and crashes a second than the {@link ClusterSimulation}, which also validates
+ * reads.
  */
 final class IsolationSimulation {
   /** A protocol rule that the simulated environment breaks, to show that the checks notice. */
@@ -381,9 +381,7 @@ final class IsolationSimulation {
               shardIds,
               shardId ->
                   callAgent(node, shardId, agent -> agent.readRows(cutId))
-                      .thenAccept(
-                          reply ->
-                              reply.ifPresent(rows -> accepted.put(shardId, rows))))
+                      .thenAccept(reply -> reply.ifPresent(rows -> accepted.put(shardId, rows))))
           .thenRun(
               () -> {
                 if (accepted.size() == shardIds.size()) {

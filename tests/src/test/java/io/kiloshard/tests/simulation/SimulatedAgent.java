@@ -14,7 +14,6 @@ import io.kiloshard.agent.transaction.TransactionPart;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PreparedName;
-import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest;
@@ -138,10 +137,8 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
     }
     String name = cut.getSnapshotName();
     return name != null
-        ? completedFuture(
-            Optional.of(new Rows(snapshots.get(Integer.parseInt(name)))))
-        : copyVisible()
-            .thenApply(rows -> Optional.of(new Rows(rows)).filter(_ -> cut.isHolding()));
+        ? completedFuture(Optional.of(new Rows(snapshots.get(Integer.parseInt(name)))))
+        : copyVisible().thenApply(rows -> Optional.of(new Rows(rows)).filter(_ -> cut.isHolding()));
   }
 
   private CompletableFuture<ShardReply> endTransaction(End end) {
