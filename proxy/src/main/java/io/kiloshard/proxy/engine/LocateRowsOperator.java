@@ -115,7 +115,7 @@ record LocateRowsOperator(
   }
 
   private Parameters bindRows(Parameters parameters, RowBatch rows) {
-    var arrays = new ColumnArrays(candidates.node().columns());
+    var arrays = candidates.createArrays();
     arrays.appendRows(rows);
     return candidates.bindRows(parameters, arrays);
   }
