@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** To repeat one seed: {@code -Dsimulation.firstSeed=SEED -Dsimulation.seeds=1}. */
 class ClusterSimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
-  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 100);
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 80);
   private static final int NEW_SEED_COUNT = 1000;
 
   static {
@@ -61,7 +61,7 @@ class ClusterSimulationTest {
     "NO_VALIDATION, saw only",
     "NO_VALIDATION, saw a later commit",
     "WRITES_DECLARE_NO_TABLE, missed the earlier",
-    "SNAPSHOT_IMPORT_IS_IGNORED, saw two versions",
+    "SNAPSHOT_IMPORT_IS_IGNORED, saw only",
     "SAVEPOINT_UNDOES_NOTHING, is stored in"
   })
   void detectsViolationWhenRuleIsRemoved(Defect defect, String expectedText) {

@@ -3,6 +3,7 @@ package io.kiloshard.tests.simulation;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.durability.DiskWitness;
+import io.kiloshard.agent.exchange.AgentExchanges;
 import io.kiloshard.agent.recovery.AgentRecoveryCluster;
 import io.kiloshard.agent.recovery.OrphanResolver;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -64,6 +65,8 @@ final class SimulatedShard implements DiskWitness {
     runtime = new ModelRuntime(agent, postgres.startEpoch());
     AgentLoop server =
         runtime.callOnLoop(() -> new AgentLoop(agent, agentLoop, () -> hostUtilization));
+    // No exchange runs, so the event loop for them is stopped at once.
+    AgentExchanges.install(agent).run();
     agent.addActivationHook(shard -> server.installShard(shard, this));
     agent.addActivationHook(CeilingWait::waitForCeiling);
     RuntimeIsolationHost.registerControlMethods(agent);
