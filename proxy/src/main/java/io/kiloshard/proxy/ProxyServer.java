@@ -1,5 +1,8 @@
 package io.kiloshard.proxy;
 
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Locale;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -61,9 +64,11 @@ public final class ProxyServer implements AutoCloseable {
     FunctionCounter.builder(
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
         .register(metrics.getRegistry());
-    FunctionCounter.builder(
-            "kiloshard.proxy.statement.cuts", view, ClusterView::getStatementCutCount)
-        .register(metrics.getRegistry());
+    for (CutReason reason : CutReason.values()) {
+      FunctionCounter.builder("kiloshard.proxy.statement.cuts", view.getCutCounter(reason), LongAdder::sum)
+          .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+          .register(metrics.getRegistry());
+    }
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
     metadata.watchRecord(

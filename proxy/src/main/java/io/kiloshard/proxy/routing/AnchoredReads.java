@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ReadScope;
@@ -123,7 +124,7 @@ final class AnchoredReads {
   private CompletableFuture<ReadScope> exportCut(CompletableFuture<Void> earlierRounds) {
     TableSet tables = exportedTables;
     ShardClient client = session.getClient();
-    client.getView().recordStatementCut();
+    client.getView().recordCut(CutReason.SLOW_STATEMENT);
     var request = new CutRequest(client.listOwnerShardIds(), tables, Set.of(), false, 0, false);
     exportedCut = earlierRounds.thenCompose(_ -> CutCoordinator.of(client).takeCut(request));
     return exportedCut.thenApply(

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReadConflictException;
@@ -753,6 +754,7 @@ final class ReadValidator {
 
   private void startCut(Round round, ShardStatement statement) {
     Transaction transaction = round.transaction;
+    boolean isFromHint = plan == null;
     if (plan == null && checksOrder && (transaction == null || !transaction.hasWritten())) {
       plan = CutHints.of(client).findPlan(statement);
     }
@@ -764,7 +766,7 @@ final class ReadValidator {
         current.hasSeveralRounds() || round.shardIds.isEmpty()
             ? client.listOwnerShardIds()
             : round.shardIds;
-    client.getView().recordStatementCut();
+    client.getView().recordCut(isFromHint ? CutReason.HINT : classifyCut(current));
     // A call that outlasts the hold must agree with snapshots that are older than the first call.
     getOrderCheck();
     // An expired brief hold is replaced by snapshots, which the client's transaction must not
@@ -808,6 +810,13 @@ final class ReadValidator {
       // No write may end the hold before the export.
       cut = cut.thenCombine(exported, (held, _) -> held);
     }
+  }
+
+  private CutReason classifyCut(ReadPlan current) {
+    if (locksRowsFirst) {
+      return CutReason.DEADLOCK;
+    }
+    return current.writes() || session.hasWritten() ? CutReason.WRITE : CutReason.CONFLICT;
   }
 
   private boolean coversRound(ReadPlan current, boolean writes) {

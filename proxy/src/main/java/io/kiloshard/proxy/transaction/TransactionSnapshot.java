@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
@@ -57,6 +58,7 @@ final class TransactionSnapshot {
                   });
     }
     if (cut == null || cut.isCompletedExceptionally()) {
+client.getView().recordCut(CutReason.REPEATABLE_READ);
       cut =
           CutCoordinator.of(client)
               .takeSharedCut(client::listOwnerShardIds)

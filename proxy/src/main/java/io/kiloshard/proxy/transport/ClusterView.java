@@ -50,7 +50,7 @@ public final class ClusterView {
   final int proxyLoopCount;
   final int outageWaitPercent;
   final LongAdder pageFallbackCount = new LongAdder();
-  private final LongAdder statementCutCount = new LongAdder();
+  private final Map<CutReason, LongAdder> cutCounts = new ConcurrentHashMap<>();
 
   /** Shorter stalls are common on shared hosts, and must cause no error. */
   final long lostAgentMillis;
@@ -120,12 +120,12 @@ public final class ClusterView {
     return TimeInterval.readClock(clock);
   }
 
-  public void recordStatementCut() {
-    statementCutCount.increment();
+  public void recordCut(CutReason reason) {
+    getCutCounter(reason).increment();
   }
 
-  public long getStatementCutCount() {
-    return statementCutCount.sum();
+  public LongAdder getCutCounter(CutReason reason) {
+ return cutCounts.computeIfAbsent(reason, _ -> new LongAdder());
   }
 
   public Catalog getCatalog() {

@@ -281,6 +281,7 @@ class InterruptedCommitTest {
         .readMetrics("proxy-0")
         .lines()
         .filter(line -> line.startsWith("kiloshard_proxy_statement_cuts"))
+        .filter(line -> !line.contains("repeatable_read"))
         .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
         .sum();
   }
