@@ -1,8 +1,5 @@
 package io.kiloshard.proxy;
 
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Locale;
-import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -32,6 +29,7 @@ import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ClusterView;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.netty.channel.EventLoop;
@@ -39,8 +37,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A proxy process: the SQL port, and the clients of the shards, ID servers and metadata. */
 public final class ProxyServer implements AutoCloseable {
@@ -65,7 +65,8 @@ public final class ProxyServer implements AutoCloseable {
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
         .register(metrics.getRegistry());
     for (CutReason reason : CutReason.values()) {
-      FunctionCounter.builder("kiloshard.proxy.statement.cuts", view.getCutCounter(reason), LongAdder::sum)
+      FunctionCounter.builder(
+              "kiloshard.proxy.statement.cuts", view.getCutCounter(reason), LongAdder::sum)
           .tag("reason", reason.name().toLowerCase(Locale.ROOT))
           .register(metrics.getRegistry());
     }

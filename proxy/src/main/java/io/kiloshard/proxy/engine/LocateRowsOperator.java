@@ -40,6 +40,7 @@ record LocateRowsOperator(
         || node.isQuery() && context.getFetchSize() != QueryContext.ALL_ROWS) {
       return allShards.execute(context, parameters);
     }
+    gateway.expectWrite();
     return gateway
         .executeOnAnyShard(new ShardCall(node.tableLock(), Parameters.EMPTY))
         .thenCompose(_ -> readCandidates(context, parameters))

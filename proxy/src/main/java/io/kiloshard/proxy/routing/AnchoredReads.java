@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ReadScope;
@@ -8,6 +7,7 @@ import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.Cut;
 import io.kiloshard.proxy.transaction.CutCoordinator;
 import io.kiloshard.proxy.transaction.CutRequest;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.HashMap;

@@ -92,8 +92,31 @@ final class Dispatcher {
     round.end.complete(null);
   }
 
+  /**
+   * Fails {@code results}, which are all of the gateway call, if their timestamp may be too low.
+   */
+  <T> CompletableFuture<T> confirmTimestamp(CompletableFuture<T> results) {
+    TimestampRead timestampRead = statement.timestampRead;
+    return timestampRead == null || !hasTimestamp()
+        ? results
+        : results.thenApply(
+            value -> {
+              timestampRead.confirmTimestamp();
+              return value;
+            });
+  }
+
+  private boolean hasTimestamp() {
+    return readScope != null && readScope.timestamp() != 0;
+  }
+
   CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
-    CompletableFuture<ReadScope> admitted = statement.reads.admitCall(round, shardId, call);
+    TimestampRead timestampRead = statement.timestampRead;
+    CompletableFuture<ReadScope> admitted =
+        timestampRead == null ? null : timestampRead.admitCall(statement.reads, round, call);
+    if (admitted == null) {
+      admitted = statement.reads.admitCall(round, shardId, call);
+    }
     return admitted == null
         ? Futures.callSafely(() -> executeCall(shardId, buckets, call))
         : admitted.thenCompose(
@@ -123,6 +146,10 @@ final class Dispatcher {
 
   private CompletableFuture<Optional<Result>> executeWithPortal(
       int shardId, BucketSet buckets, ShardCall call) {
+    if (hasTimestamp()) {
+      statement.excludeTimestamps();
+      return CompletableFuture.failedFuture(new ReadConflictException());
+    }
     // A backend that imports a cut's snapshot cannot run the transaction's later statements.
     boolean readsCut = readScope != null && readScope.cutId() != 0;
     if (readsCut ? needsTransaction(shardId, call) : transaction != null) {
@@ -316,6 +343,10 @@ final class Dispatcher {
   private CompletableFuture<Boolean> validateReply(
       CommitOrderCheck.Read read, ShardReply.Completed reply) {
     if (readScope == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (statement.timestampRead != null && hasTimestamp()) {
+      statement.timestampRead.recordReply(reply.timestamp());
       return CompletableFuture.completedFuture(true);
     }
     CompletableFuture<Boolean> verdict =

@@ -3,7 +3,6 @@ package io.kiloshard.proxy.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReadConflictException;
@@ -24,6 +23,7 @@ import io.kiloshard.proxy.transaction.CutHints;
 import io.kiloshard.proxy.transaction.CutRequest;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.ArrayList;
 import java.util.Collection;

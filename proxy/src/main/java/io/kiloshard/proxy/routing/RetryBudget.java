@@ -12,10 +12,14 @@ final class RetryBudget {
   /** A cycle through a lock of an earlier statement outlasts every attempt, and must end soon. */
   private static final int MAX_DEADLOCK_COUNT_WITH_LOCKS = 1;
 
+  /** Further attempts use validation and cuts. */
+  private static final int MAX_TIMESTAMP_REFUSAL_COUNT = 3;
+
   private final boolean holdsEarlierLocks;
   private int staleCatalogCount;
   private int conflictCount;
   private int deadlockCount;
+  private int timestampRefusalCount;
 
   /**
    * @param holdsEarlierLocks whether the transaction has written or locked before the first attempt
@@ -33,6 +37,7 @@ final class RetryBudget {
         yield ++staleCatalogCount <= MAX_STALE_CATALOG_COUNT;
       }
       case READ_CONFLICT -> ++conflictCount <= MAX_CONFLICT_COUNT;
+      case TIMESTAMP_REFUSED -> ++timestampRefusalCount <= MAX_TIMESTAMP_REFUSAL_COUNT;
       // The next cut has that table, and a statement has a finite number of tables.
       case TABLE_OUTSIDE_CUT -> true;
       case DEADLOCK ->
@@ -40,6 +45,10 @@ final class RetryBudget {
                   <= (holdsEarlierLocks ? MAX_DEADLOCK_COUNT_WITH_LOCKS : MAX_DEADLOCK_COUNT)
               && ++conflictCount <= MAX_CONFLICT_COUNT;
     };
+  }
+
+  boolean allowsTimestampRead() {
+    return timestampRefusalCount < MAX_TIMESTAMP_REFUSAL_COUNT;
   }
 
   boolean holdsEarlierLocks() {

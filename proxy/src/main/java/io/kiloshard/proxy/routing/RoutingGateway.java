@@ -177,12 +177,13 @@ abstract class RoutingGateway implements ShardGateway {
         && call.statement().effects().hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)) {
       // The test follows each redirect, which can reveal a move of the home bucket.
       Dispatcher dispatcher = createDispatcher();
-      return repeatUntilExecuted(
-              () ->
-                  usesFormerHomeShard() && getSession().readsOnlyDefinitions()
-                      ? dispatcher.tryExecute(getHomeShardId(), BucketSet.EMPTY, call)
-                      : dispatcher.tryExecute(findOwner(bucket), BucketSet.of(bucket), call))
-          .whenComplete((_, _) -> dispatcher.finishRound());
+      return dispatcher.confirmTimestamp(
+          repeatUntilExecuted(
+                  () ->
+                      usesFormerHomeShard() && getSession().readsOnlyDefinitions()
+                          ? dispatcher.tryExecute(getHomeShardId(), BucketSet.EMPTY, call)
+                          : dispatcher.tryExecute(findOwner(bucket), BucketSet.of(bucket), call))
+              .whenComplete((_, _) -> dispatcher.finishRound()));
     }
     return executeOn(() -> getRouting().getOwner(bucket), BucketSet.of(bucket), call);
   }
@@ -220,8 +221,9 @@ abstract class RoutingGateway implements ShardGateway {
   private CompletableFuture<Result> executeOn(
       IntSupplier router, BucketSet buckets, ShardCall call) {
     Dispatcher dispatcher = createDispatcher();
-    return repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call))
-        .whenComplete((_, _) -> dispatcher.finishRound());
+    return dispatcher.confirmTimestamp(
+        repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call))
+            .whenComplete((_, _) -> dispatcher.finishRound()));
   }
 
   private static <T> CompletableFuture<T> repeatUntilExecuted(
@@ -238,13 +240,16 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public CompletableFuture<List<ShardResult>> scatterCall(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
-    return Scatter.run(getClient().getView(), createDispatcher(), buckets, callFactory);
+    Dispatcher dispatcher = createDispatcher();
+    return dispatcher.confirmTimestamp(
+        Scatter.run(getClient().getView(), dispatcher, buckets, callFactory));
   }
 
   @Override
   public CompletableFuture<Optional<RowBatch>> tryReadAgentPage(
       BucketSet buckets, PageCall call, PageMerge merge) {
     return needsShardRequests(call.query())
+            || getSession().getStatement().readsAtTimestamp()
             || !getSession().getStatement().reads.admitPage(getReadKey(), call.query().statement())
         ? CompletableFuture.completedFuture(Optional.empty())
         : AgentPageReader.tryReadPage(
@@ -323,7 +328,13 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public boolean canSpeculate() {
-    return getSession().getStatement().reads.isUnused();
+    StatementState statement = getSession().getStatement();
+    return statement.reads.isUnused() && !statement.readsAtTimestamp();
+  }
+
+  @Override
+  public void expectWrite() {
+    getSession().getStatement().excludeTimestamps();
   }
 
   @Override
@@ -378,6 +389,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public void makeWritesUndoable() {
+    expectWrite();
     getSession().getStatement().reads.createSavepoint(getTransaction());
   }
 

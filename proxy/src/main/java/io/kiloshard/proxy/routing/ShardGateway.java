@@ -100,6 +100,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Declares that another call will follow the next one, so that agents delay both less. */
   void expectMoreRounds();
 
+  /** Declares that a write or lock will follow the statement's next reads. */
+  void expectWrite();
+
   /** Returns the transaction's early claims, which are empty outside a transaction. */
   EarlyClaims getEarlyClaims();
 

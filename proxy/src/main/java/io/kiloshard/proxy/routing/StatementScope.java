@@ -5,7 +5,9 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.proxy.transaction.ReadPlan;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A whole statement, each attempt at which has a new {@link StatementState}. */
 final class StatementScope implements StatementExecutor.Scope {
@@ -18,6 +20,9 @@ final class StatementScope implements StatementExecutor.Scope {
   /** That of the last attempt. A nested statement replaces the session's. */
   private StatementState statement;
 
+  /** That of the last attempt that had one. */
+  private @Nullable TimestampRead timestampRead;
+
   StatementScope(SessionGateway session) {
     this.session = session;
     escalation = new ReadEscalation(session.getWrittenTables());
@@ -26,17 +31,38 @@ final class StatementScope implements StatementExecutor.Scope {
 
   @Override
   public void startAttempt(StatementSavepoint savepoint, RetryBudget budget) {
-    statement = session.startAttempt(escalation.getPlan(), savepoint);
+    ReadPlan plan = escalation.getPlan();
+    boolean mayUseTimestamp = mayUseTimestamp(plan, budget);
+    statement = session.startAttempt(mayUseTimestamp ? null : plan, savepoint);
     statement.allowsNewerCatalogs =
         budget.getStaleCatalogCount() >= MIN_STALE_COUNT_FOR_NEWER_CATALOGS;
     statement.reads.locksRowsFirst = budget.getDeadlockCount() > 0;
-    escalation.startAttempt(statement.reads);
+    if (mayUseTimestamp) {
+      timestampRead = new TimestampRead(session, /* replacesCut= */ plan != null, timestampRead);
+      statement.timestampRead = timestampRead;
+    }
+    if (mayUseTimestamp && plan != null) {
+      statement.reads.enableRepetition();
+    } else {
+      escalation.startAttempt(statement.reads);
+    }
+  }
+
+  private boolean mayUseTimestamp(@Nullable ReadPlan plan, RetryBudget budget) {
+    return session.getClient().getView().readsAtTimestamps()
+        && budget.allowsTimestampRead()
+        && !session.hasWritten()
+        && (timestampRead == null || !timestampRead.isUnsupported())
+        && (plan == null || !plan.writes());
   }
 
   @Override
   public <T> AttemptOutcome<T> classifyError(SqlException error) {
     if (error instanceof StaleCatalogException) {
       return new AttemptOutcome.Rejected<>(RetryReason.STALE_CATALOG, error);
+    }
+    if (error instanceof ReadConflictException && statement.readsAtTimestamp()) {
+      return new AttemptOutcome.Rejected<>(RetryReason.TIMESTAMP_REFUSED, error);
     }
     if (error instanceof ReadConflictException) {
       return new AttemptOutcome.Rejected<>(
@@ -52,7 +78,7 @@ final class StatementScope implements StatementExecutor.Scope {
 
   @Override
   public void endAttempt(boolean hasCompleted) {
-    if (hasCompleted && escalation.getPlan() != null) {
+    if (hasCompleted && escalation.getPlan() != null && !statement.readsAtTimestamp()) {
       statement.reads.recordHint();
     }
     // The portals of a completed attempt keep their snapshots.
@@ -63,6 +89,7 @@ final class StatementScope implements StatementExecutor.Scope {
   public void planRetry(RetryReason reason) {
     switch (reason) {
       case STALE_CATALOG -> escalation = new ReadEscalation(session.getWrittenTables());
+      case TIMESTAMP_REFUSED -> {}
       case READ_CONFLICT -> escalation.recordConflict(statement.reads);
       case TABLE_OUTSIDE_CUT -> escalation.recordTableOutsideCut(statement.reads);
       case DEADLOCK -> escalation.recordDeadlock(statement.reads);

@@ -50,6 +50,9 @@ final class StatementState {
 
   @Nullable SqlException cancellation;
 
+  /** Null unless the attempt may read at a timestamp. */
+  @Nullable TimestampRead timestampRead;
+
   /** A call that its shard could not serve from the attempt's cut. */
   CommitOrderCheck.@Nullable Read refusedCutRead;
 
@@ -70,6 +73,17 @@ final class StatementState {
     startMark = session.markEffects();
     reads = new ReadValidator(session, readPlan, savepoint);
     catalogs = session.getClient().getView().getCatalogs();
+  }
+
+  boolean readsAtTimestamp() {
+    return timestampRead != null && timestampRead.isActive();
+  }
+
+  /** Keeps the statement's further attempts, and this one's first call, from reading at one. */
+  void excludeTimestamps() {
+    if (timestampRead != null) {
+      timestampRead.markUnsupported();
+    }
   }
 
   /** Whether the attempt has had an effect that a repetition would have again, or would miss. */

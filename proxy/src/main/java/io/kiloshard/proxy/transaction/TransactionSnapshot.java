@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +58,7 @@ final class TransactionSnapshot {
                   });
     }
     if (cut == null || cut.isCompletedExceptionally()) {
-client.getView().recordCut(CutReason.REPEATABLE_READ);
+      client.getView().recordCut(CutReason.REPEATABLE_READ);
       cut =
           CutCoordinator.of(client)
               .takeSharedCut(client::listOwnerShardIds)

@@ -4,8 +4,10 @@ import com.google.common.reflect.Reflection;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Answers the JDBC queries with which an agent loads the state of a {@link SimulatedPostgres}. Any
@@ -16,7 +18,9 @@ final class ActivationQueries {
 
   static Connection createConnection(SimulatedPostgres server) {
     return Reflection.newProxy(
-        Connection.class, (_, _, arguments) -> createStatement(server, arguments));
+        Connection.class,
+        (_, method, arguments) ->
+            method.getName().endsWith("Statement") ? createStatement(server, arguments) : null);
   }
 
   private static PreparedStatement createStatement(SimulatedPostgres server, Object[] prepared) {
@@ -26,7 +30,7 @@ final class ActivationQueries {
             method.getName().equals("executeQuery")
                 ? createResultSet(
                     runQuery(server, (String) (prepared != null ? prepared : arguments)[0]))
-                : null);
+                : method.getName().equals("execute") ? false : null);
   }
 
   private static ResultSet createResultSet(List<? extends List<?>> rows) {
@@ -35,6 +39,9 @@ final class ActivationQueries {
     return Reflection.newProxy(
         ResultSet.class,
         (_, method, arguments) -> {
+          if (method.getName().equals("getMetaData")) {
+            return Reflection.newProxy(ResultSetMetaData.class, (_, _, _) -> currentRow.size());
+          }
           if (!method.getName().equals("next")) {
             return arguments == null ? null : currentRow.get((int) arguments[0] - 1);
           }
@@ -67,6 +74,24 @@ final class ActivationQueries {
     // No function exists, and a prepared transaction without footprints may have written any row.
     if (sql.contains("pg_catalog.pg_proc") || sql.startsWith("WITH locks AS")) {
       return List.of();
+    }
+    return List.of(answerSelfTest(sql));
+  }
+
+  /** The model accepts every layout of a snapshot file, so the agent's test of it passes. */
+  private static List<String> answerSelfTest(String sql) {
+    var snapshot = new MvccStore.Snapshot(3, 3, Set.of());
+    if (sql.contains("pg_read_file(")) {
+      return SnapshotFiles.formatExportRow(/* pid= */ 1, snapshot);
+    }
+    if (sql.contains("pg_current_snapshot()")) {
+      return List.of(snapshot.toString(), "1", "t");
+    }
+    if (sql.equals("SELECT pg_current_xact_id()")) {
+      return List.of("3");
+    }
+    if (sql.contains("FROM kiloshard.snapshot_test")) {
+      return List.of("{3,4}");
     }
     throw new UnsupportedOperationException("unknown query: " + sql);
   }

@@ -10,6 +10,9 @@ import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.testing.TestCatalog;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.ShardClient;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -40,14 +44,16 @@ final class ClusterSimulation {
     SLOW_NODE,
     PAUSE,
     AGENT_CRASH,
-    PROXY_CRASH
+    PROXY_CRASH,
+    FROZEN_COUNTER
   }
 
   private record Proxy(SimulatedEventLoop loop, List<CompletableFuture<Void>> clients) {}
 
   final Defect defect;
   final SimulatedHosts hosts;
-  final ClusterConfig config = createConfig();
+  final ClusterConfig config;
+  final MeterRegistry meters = new SimpleMeterRegistry();
   final History history = new History();
   final Map<String, Integer> countsByEvent = new TreeMap<>();
   final Workload workload;
@@ -58,13 +64,15 @@ final class ClusterSimulation {
   boolean isLoadRunning = true;
 
   private final RandomGenerator random;
-  private final RoutingTable routing = config.createInitialRoutingTable();
+  private final RoutingTable routing;
   private final List<SimulatedShard> shards = new ArrayList<>();
   private final List<Proxy> proxies = new ArrayList<>();
   private final int clientsPerProxy;
   private final int faultPercent;
   private final List<Fault> faults;
   private final boolean hasTimeSource;
+  private long frozenCounter;
+  private long freezeEndNanos;
 
   private ClusterSimulation(long seed, Defect defect) {
     this.defect = defect;
@@ -78,7 +86,9 @@ final class ClusterSimulation {
     clientsPerProxy = random.nextInt(2, 8);
     faultPercent = random.nextInt(30);
     faults = Stream.of(Fault.values()).filter(_ -> random.nextBoolean()).toList();
-    hasTimeSource = random.nextBoolean();
+    hasTimeSource = random.nextInt(4) > 0;
+    config = createConfig(/* readsAtTimestamps= */ random.nextBoolean());
+    routing = config.createInitialRoutingTable();
     var buckets = new ArrayList<Integer>();
     for (var shard : routing.shards()) {
       BucketSet owned = routing.getBuckets(shard.id());
@@ -104,23 +114,24 @@ final class ClusterSimulation {
   }
 
   /** Returns the clock of a new process. Its one source, if any, is the virtual time. */
-  ClusterClock startClock(SimulatedEventLoop loop) {
-    var clock = new ClusterClock(hosts::getNanos, hasTimeSource ? 1 : 0);
+  ClusterClock startClock(SimulatedEventLoop loop, LongSupplier counter) {
+    var clock = new ClusterClock(counter, hasTimeSource ? 1 : 0);
     if (hasTimeSource) {
-      loop.execute(() -> sampleClock(loop, clock));
+      loop.execute(() -> sampleClock(loop, clock, counter));
     }
     return clock;
   }
 
-  private void sampleClock(SimulatedEventLoop loop, ClusterClock clock) {
-    long sentNanos = hosts.getNanos();
+  private void sampleClock(SimulatedEventLoop loop, ClusterClock clock, LongSupplier counter) {
+    long sentNanos = counter.getAsLong();
     long roundTripNanos = 1 + random.nextLong(TimeUnit.MILLISECONDS.toNanos(2));
-    long time = FIRST_TIMESTAMP + sentNanos + random.nextLong(roundTripNanos);
+    long time = FIRST_TIMESTAMP + hosts.getNanos() + random.nextLong(roundTripNanos);
     loop.schedule(() -> clock.addSample(0, sentNanos, time), roundTripNanos, TimeUnit.NANOSECONDS);
-    loop.schedule(() -> sampleClock(loop, clock), CLOCK_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+    loop.schedule(
+        () -> sampleClock(loop, clock, counter), CLOCK_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private static ClusterConfig createConfig() {
+  private static ClusterConfig createConfig(boolean readsAtTimestamps) {
     int shardCount = TestCatalog.CATALOG.shardIds().size();
     LocalTopology topology = LocalTopology.create(/* firstPort= */ 1000, PROXY_COUNT, shardCount);
     for (int index = 0; index < shardCount; index++) {
@@ -130,14 +141,21 @@ final class ClusterSimulation {
     return topology
         .createConfig(Path.of("simulation"))
         .withOverrides(
-            Map.of(Setting.PIN_BUSY_EVENT_LOOPS, "false", Setting.BUSY_POLL_MICROS, "0"), Map.of());
+            Map.of(
+                Setting.PIN_BUSY_EVENT_LOOPS,
+                "false",
+                Setting.BUSY_POLL_MICROS,
+                "0",
+                Setting.TIMESTAMP_READS,
+                Boolean.toString(readsAtTimestamps)),
+            Map.of());
   }
 
   private void runSchedule() {
     routing.shards().forEach(shard -> shards.add(new SimulatedShard(this, shard)));
     shards.forEach(this::startAgent);
     for (int index = 0; index < PROXY_COUNT; index++) {
-      proxies.add(startProxy());
+      proxies.add(startProxy(index));
     }
     for (int millis = 0;
         millis < MAX_LOAD_MILLIS && history.reads.size() < MAX_READ_COUNT;
@@ -156,6 +174,10 @@ final class ClusterSimulation {
       runStep();
     }
     history.checkPromises(readFinalRows());
+    for (Counter counter : meters.find("kiloshard.agent.timestamp.reads").counters()) {
+      countsByEvent.merge(
+          "timestamp " + counter.getId().getTag("outcome"), (int) counter.count(), Integer::sum);
+    }
     // This ends the threads of the control calls that are still waiting.
     proxies.forEach(proxy -> proxy.loop().crash());
     shards.forEach(SimulatedShard::crashAgent);
@@ -179,9 +201,13 @@ final class ClusterSimulation {
     shard.startAgent(random.nextInt(4) == 0 ? 1 : 0);
   }
 
-  private Proxy startProxy() {
+  private Proxy startProxy(int proxyIndex) {
     var proxy = new Proxy(hosts.startProcess(), new ArrayList<>());
-    var view = new ClusterView(startClock(proxy.loop()), config);
+    var view =
+        new ClusterView(
+            startClock(
+                proxy.loop(), proxyIndex == 0 ? this::readFreezableCounter : hosts::getNanos),
+            config);
     proxy
         .loop()
         .execute(
@@ -204,11 +230,22 @@ final class ClusterSimulation {
           hosts.network.slowDownNode(node, random.nextInt(5, 100), random.nextInt(2000));
       case PAUSE -> hosts.network.pauseNode(node, 1L << random.nextInt(3, 13));
       case AGENT_CRASH -> shard.crashAgent();
+      case FROZEN_COUNTER -> freezeCounter(random.nextLong(TimeUnit.MILLISECONDS.toNanos(200)));
       case PROXY_CRASH -> {
         proxyLoop.crash();
-        proxies.set(proxyIndex, startProxy());
+        proxies.set(proxyIndex, startProxy(proxyIndex));
       }
     }
+  }
+
+  /** The clock tolerates a counter that stands still on one node, here the first proxy. */
+  private void freezeCounter(long durationNanos) {
+    frozenCounter = readFreezableCounter();
+    freezeEndNanos = hosts.getNanos() + durationNanos;
+  }
+
+  private long readFreezableCounter() {
+    return frozenCounter + Math.max(0, hosts.getNanos() - freezeEndNanos);
   }
 
   private boolean isIdle() {

@@ -38,7 +38,13 @@ class ClusterSimulationTest {
     for (Workload.Shape shape : Workload.Shape.values()) {
       assertThat(countsByEvent).containsKeys(shape.name(), shape + " repeated");
     }
-    assertThat(countsByEvent).containsKeys("REPEATABLE READ", "error 40P01", "error 53000");
+    assertThat(countsByEvent)
+        .containsKeys(
+            "REPEATABLE READ",
+            "error 40P01",
+            "error 53000",
+            "timestamp current_state",
+            "timestamp snapshot");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.simulation;
 
+import static java.util.stream.Collectors.joining;
+
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.util.ArrayList;
@@ -29,6 +31,12 @@ final class MvccStore {
     boolean hidesXid(long xid) {
       // PostgreSQL does not search xip for an xid below xmin.
       return xid >= xmax || xid >= xmin && xip.contains(xid);
+    }
+
+    /** Returns the result of pg_current_snapshot. */
+    @Override
+    public String toString() {
+      return xmin + ":" + xmax + ":" + xip.stream().map(String::valueOf).collect(joining(","));
     }
   }
 
@@ -79,6 +87,9 @@ final class MvccStore {
     private long xid = NO_XID;
     private boolean hasRunQuery;
 
+    /** That of its first export. VACUUM keeps no row version for an older snapshot. */
+    private long exportedXmin = Long.MAX_VALUE;
+
     /** Null unless it is REPEATABLE READ and has run a query. */
     private Snapshot transactionSnapshot;
 
@@ -118,8 +129,14 @@ final class MvccStore {
      */
     String exportSnapshot(Snapshot snapshot) {
       String name = "snapshot-" + ++exportCount;
-      exportsByName.put(name, new Export(snapshot, this));
+      exportedXmin = Math.min(exportedXmin, snapshot.xmin());
+      writeSnapshotFile(name, snapshot);
       return name;
+    }
+
+    /** Stores a snapshot that names this transaction as its exporter. */
+    void writeSnapshotFile(String name, Snapshot snapshot) {
+      exportsByName.put(name, new Export(snapshot, this));
     }
 
     void importSnapshot(String name) {
@@ -133,7 +150,18 @@ final class MvccStore {
         throw new SqlException("22023", "invalid snapshot identifier: " + name)
             .withField('R', "ImportSnapshot");
       }
-      transactionSnapshot = export.snapshot();
+      Snapshot snapshot = export.snapshot();
+      if (snapshot.xmin() < export.exporter().exportedXmin) {
+        throw new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "could not import the requested snapshot")
+            .withField('R', "SetTransactionSnapshot");
+      }
+      if (!runningXids.stream().allMatch(snapshot::hidesXid)) {
+        throw new IllegalStateException(
+            snapshot + " would mark one of the running xids " + runningXids + " as aborted");
+      }
+      transactionSnapshot = snapshot;
     }
 
     Optional<String> readRow(String key, Snapshot snapshot) {

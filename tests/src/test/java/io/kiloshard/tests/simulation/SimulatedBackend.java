@@ -55,7 +55,7 @@ final class SimulatedBackend extends ByteToMessageDecoder {
     this.server = server;
     this.pid = pid;
     this.channel = channel;
-    interpreter = new SqlInterpreter(server);
+    interpreter = new SqlInterpreter(server, pid);
   }
 
   void terminate() {

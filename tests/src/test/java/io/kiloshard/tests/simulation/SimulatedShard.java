@@ -20,7 +20,7 @@ import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.core.testing.TestCatalog;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
@@ -58,10 +58,10 @@ final class SimulatedShard implements DiskWitness {
             config,
             agentNode.name(),
             List.of(agentLoop),
-            simulation.startClock(agentLoop),
+            simulation.startClock(agentLoop, simulation.hosts::getNanos),
             new ControlClient(security, agentLoop),
             /* metadataStore= */ null,
-            new CompositeMeterRegistry());
+            simulation.meters);
     runtime = new ModelRuntime(agent, postgres.startEpoch());
     AgentLoop server =
         runtime.callOnLoop(() -> new AgentLoop(agent, agentLoop, () -> hostUtilization));
@@ -124,11 +124,19 @@ final class SimulatedShard implements DiskWitness {
 
     @Override
     public <T> T withConnection(ConnectionFunction<T> function) throws SQLException {
-      return function.apply(ActivationQueries.createConnection(postgres));
+      return function.apply(openConnection());
+    }
+
+    @Override
+    public Connection openConnection() {
+      return ActivationQueries.createConnection(postgres);
     }
 
     @Override
     public Thread startThread(String name, Runnable task) {
+      if (name.equals("snapshot-self-test")) {
+        agentLoop.execute(task);
+      }
       return Thread.ofVirtual().unstarted(task);
     }
   }

@@ -39,6 +39,7 @@ final class SqlInterpreter {
   private record Savepoint(String name, int writeCount) {}
 
   private final SimulatedPostgres server;
+  private final int pid;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final Map<String, String> sessionSettings = new HashMap<>();
   private final Map<String, String> localSettings = new HashMap<>();
@@ -49,7 +50,8 @@ final class SqlInterpreter {
   private boolean isTerminated;
   private CompletableFuture<Void> lockWait = CompletableFuture.allOf();
 
-  SqlInterpreter(SimulatedPostgres server) {
+  SqlInterpreter(SimulatedPostgres server, int pid) {
+    this.pid = pid;
     this.server = server;
     startTransaction();
   }
@@ -190,6 +192,8 @@ final class SqlInterpreter {
       removePrepared(argument).commit();
     } else if (sql.startsWith("ROLLBACK PREPARED")) {
       removePrepared(argument).rollBack();
+    } else if (sql.startsWith("COPY") && sql.contains("pg_snapshots/")) {
+      transaction.writeSnapshotFile(SnapshotFiles.parseName(sql), SnapshotFiles.parseSnapshot(sql));
     } else if (sql.startsWith("SAVEPOINT")) {
       savepoints.add(new Savepoint(argument, transaction.getWriteCount()));
     } else if (sql.startsWith("RELEASE")) {
@@ -230,7 +234,13 @@ final class SqlInterpreter {
           .orElse(NO_ROWS);
     }
     if (sql.contains("pg_export_snapshot()")) {
-      return QueryResult.ofRow(transaction.exportSnapshot(snapshot));
+      String name = transaction.exportSnapshot(snapshot);
+      return sql.contains("pg_read_file(")
+          ? QueryResult.ofRow(SnapshotFiles.formatExportRow(pid, snapshot).toArray())
+          : QueryResult.ofRow(name);
+    }
+    if (sql.contains("pg_current_snapshot()")) {
+      return QueryResult.ofRow(snapshot, pid, transaction.getXid() == MvccStore.NO_XID ? "t" : "f");
     }
     if (sql.contains("pg_stat_get_activity(")) {
       SimulatedBackend backend = server.backendsByPid.get(Integer.parseInt(parameters.getFirst()));
