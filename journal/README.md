@@ -40,6 +40,7 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [sql-parser](sql-parser.md) | An own parser, for exact spans and bounded cost |
 | [distributed-planner](distributed-planner.md) | Shards evaluate every expression; the proxy only routes and merges |
+| [exchange](exchange.md) | Agents spill partitioned rows and pull them from each other; PostgreSQL reads them as arrays, one bounded task at a time |
 | [plan-tree](plan-tree.md) | One tree of operators; a page is read before its join, and a write locks only the shards with matching rows |
 | [global-unique-keys](global-unique-keys.md) | A claim commits before its row, and a rival revokes its token |
 | [plan-cache](plan-cache.md) | Inlined literals become parameters of a shared plan |
@@ -98,6 +99,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [merchant-pages](merchant-pages.md) | Scatter, cache and global index compared |
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
+| [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |
 | [shard-planning](shard-planning.md) | Batches plan with the costs of cached pages |
 | [cold-caches](cold-caches.md) | Fixed costs are higher in a real run than in a loop |

@@ -52,6 +52,10 @@ final class ExchangeGraph {
     keyFilters.put(rows.firstParameterIndex(), filter);
   }
 
+  boolean hasKeyFilter(Intermediate rows) {
+    return keyFilters.containsKey(rows.firstParameterIndex());
+  }
+
   ExchangeNode createNode(DistributedPlan plan) {
     List<Intermediate> intermediates = listUsedResults(plan);
     var stages = new ArrayList<ExchangeStage>();
@@ -140,7 +144,10 @@ final class ExchangeGraph {
       if (used.get(id)) {
         inputs.add(
             new ExchangeStage.Input(
-                index, step.partitioning() != null && step.partitioning().inputIds().contains(id)));
+                index,
+                step.partitioning() == null
+                    ? ExchangeStage.Share.ALL
+                    : step.partitioning().shares().getOrDefault(id, ExchangeStage.Share.ALL)));
       }
     }
     return new ExchangeStage.Variant(query, inputs);
