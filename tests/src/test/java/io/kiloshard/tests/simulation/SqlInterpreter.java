@@ -208,7 +208,7 @@ final class SqlInterpreter {
     } else if (!sql.startsWith("SET LOCAL synchronous_commit") && !sql.equals("DISCARD PLANS")) {
       throw new UnsupportedOperationException("unknown command: " + sql);
     }
-    return sql.split(" ")[0];
+    return sql.split(" ", 2)[0];
   }
 
   private QueryResult runAgentQuery(String sql, List<String> parameters) {
