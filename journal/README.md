@@ -112,7 +112,7 @@ time. The [manual](../README.md#manual) describes today's.
 
 ## Bugs
 
-One entry for each bug of 593509b0 or of a later fix. The README lists those that are [open](../README.md#known-issues).
+One entry for each bug of 593509b0 or of a later fix. The manual lists those that are [open](../docs/known-issues.md).
 
 - [A transaction that a cutover had aborted read on without its writes](bugs/aborted-transaction-reads-on.md)
 - [`accept-data-loss` left wrong owners, or could never finish](bugs/accept-data-loss-incomplete.md)
