@@ -12,6 +12,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.pgwire.value.ColumnArrays;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.RoutedCall;
@@ -222,7 +223,7 @@ final class ModifyReferenceOperator implements Operator {
   }
 
   private ShardCall createArrayDeleteCall(List<ResultColumn> keyColumns, List<byte[][]> rows) {
-    var arrays = new ColumnArrays(keyColumns);
+    var arrays = new ColumnArrays(ResultColumn.listElementTypes(keyColumns));
     arrays.appendRows(
         RowBatch.encodeRows(
             rows.stream()
