@@ -31,3 +31,5 @@ If the key is not known beforehand, such a trigger gives `0A000` under [the cond
 - A swap by a trigger while SET has no value that CASE can wrap: only DEFAULT, a row constructor, an untyped value for an array element, a field or an interval with a modifier, or the shard key.
 - A cycle beyond the first 100,000 changed keys, with the default size limit.
 - An UPDATE or DO UPDATE whose AFTER trigger deletes the holder, and an INSERT whose trigger does so while a shard key is volatile. `updateRejectsAKeyThatAnAfterTriggerFrees` is expected to fail.
+
+A refusal for the AFTER trigger was considered: a taken key whose claim names another shard key that the statement has written. An earlier UPDATE leaves such claims too, so it would refuse valid statements.

@@ -69,7 +69,7 @@ A script ran 33 statements beside 7 changes by the holder, and 3 kinds of wait: 
 It compared each result and the stored rows with two executions on one PostgreSQL, whose statement starts before the commit or after it. 678 of the 693 results equalled one of them. The others had two causes:
 
 - `LIMIT … FOR UPDATE` [returned a replaced row](limited-lock-returns-replaced-row.md), which is fixed.
-- A sorted `FOR UPDATE` merges the shards' rows by their newest values, where PostgreSQL keeps the old order. The old values are not in the reply. `sortedLockKeepsTheOrderOfItsSnapshot` is expected to fail.
+- A sorted `FOR UPDATE` [merged its rows by their newest values](sorted-lock-merges-new-keys.md), which is fixed without a LIMIT.
 
 **Tests.** `WaitingWriteTest`, `InterleavingTest.waitingDeleteSeesNoLaterSnapshot` and `queuedDeleteKeepsALaterRow`. `LocateRowsTest.updatesAllMatchingRowsOfTransactionThatCommitsBeforeItsWrite` asserted the bug, with a row lock.
 It now delays the write's snapshot with a table lock.

@@ -166,15 +166,19 @@ final class ScatterPlanner {
             ? ""
             : "(%s) IN (SELECT * FROM %s)"
                 .formatted(formatRowIdentity(), candidates.formatRelation());
+    boolean returnsOldKeys =
+        !locking.isEmpty() && candidates == null && SnapshotSortKeys.isApplicable(block);
     Step scatter =
         planner.createScatter(
             anchor,
             locking.isEmpty() ? Access.READ : Access.WRITE,
             writer ->
-                renderSelect(
-                    writer.withCondition(condition),
-                    block.getSortTerms(),
-                    candidates == null ? List.of() : List.of(formatRowIdentity())));
+                returnsOldKeys
+                    ? SnapshotSortKeys.renderSelect(writer, block)
+                    : renderSelect(
+                        writer.withCondition(condition),
+                        block.getSortTerms(),
+                        candidates == null ? List.of() : List.of(formatRowIdentity())));
     Step merged = builder.mergeRows(scatter, query.orderBy(), range, locking, candidates);
     if (merged == null) {
       return null;

@@ -818,28 +818,28 @@ class WaitingWriteTest {
     assertThat(rows.get()).isIn(List.of(), List.of(List.of("0")));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/write-changes-later-rows.md",
-      withExceptions = AssertionError.class)
-  void sortedLockKeepsTheOrderOfItsSnapshot() throws Exception {
+  /** The first and the last row share a shard, and the second lies between them on another. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT priority FROM jobs ORDER BY priority FOR UPDATE",
+        "SELECT priority, * FROM jobs j WHERE line > 0 ORDER BY -j.priority DESC, id FOR SHARE OF j",
+        "SELECT priority FROM jobs JOIN savings USING (id) ORDER BY 1 FOR UPDATE"
+      })
+  void sortedLockKeepsTheOrderOfItsSnapshot(String lock) throws Exception {
     executeSql(
         holder,
-        "CREATE TABLE jobs (id int PRIMARY KEY, priority int) WITH (shard_key = 'id')",
-        "INSERT INTO jobs VALUES (%d, 1), (%d, 2)".formatted(bank.getKey(0), bank.getKey(1)),
+        "CREATE TABLE jobs (id bigint, line int, priority int) WITH (shard_key = 'id')",
+        "INSERT INTO jobs VALUES (%1$d, 1, 1), (%2$d, 1, 2), (%1$d, 2, 3)"
+            .formatted(bank.getKey(0), bank.getKey(1)),
         "BEGIN",
-        "UPDATE jobs SET priority = 3 WHERE priority = 1");
+        "UPDATE jobs SET priority = 9 WHERE priority = 1");
     var rows = new AtomicReference<List<List<String>>>();
-    Future<?> query =
-        startWaiter(
-            connection ->
-                rows.set(
-                    queryRows(
-                        connection, "SELECT priority FROM jobs ORDER BY priority FOR UPDATE")));
+    Future<?> query = startWaiter(connection -> rows.set(queryRows(connection, lock)));
     executeSql(holder, "COMMIT");
     query.get();
 
-    assertThat(rows.get()).containsExactly(List.of("3"), List.of("2"));
+    assertThat(rows.get()).map(List::getFirst).containsExactly("9", "2", "3");
   }
 
   /** The effects of a write to a partitioned table name no single table to check for commits. */
