@@ -9,6 +9,7 @@ import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.plan.ChooseExchangeNode;
+import io.kiloshard.sql.plan.ExchangeStage.Share;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.planner.JoinKeys.JoinKey;
 import io.kiloshard.sql.planner.exchange.PartitionHash;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinDistributor {
   /** A key filter pays if the partner is this much smaller than the rows that it filters. */
   private static final int MIN_FILTER_RATIO = 8;
+
+  /** A whole table usually has a match for every row that refers to it. */
+  private static final int MIN_WHOLE_TABLE_FILTER_RATIO = 256;
 
   /** The inputs that share a partitioning. Without keys, the one input is spread evenly. */
   record Repartition(List<JoinInput> inputs, List<JoinKey> keys) {
@@ -143,7 +147,10 @@ final class JoinDistributor {
             Comparator.<Repartition>comparingLong(choice -> sumBroadcastBytes(inputs, choice))
                 .thenComparingInt(choice -> choice.inputs().size())
                 .thenComparing(
-                    choice -> choice.keys().stream().noneMatch(JoinDistributor::isTableKey)))
+                    choice -> choice.keys().stream().noneMatch(JoinDistributor::isTableKey))
+                // Only the driver's rows of one key can be divided, and the larger side has the
+                // frequent keys.
+                .thenComparingLong(choice -> -sizes.estimateBytes(choice.inputs().getFirst())))
         .orElse(null);
   }
 
@@ -230,11 +237,11 @@ final class JoinDistributor {
   }
 
   private Anchor createAnchor(Block block, Repartition repartition) {
-    var inputIds = new HashSet<Integer>();
+    var shares = new HashMap<Integer, Share>();
     var sources = new HashSet<Source>();
     var keyColumns = new HashSet<SourceColumn>();
     for (JoinInput input : repartition.inputs()) {
-      inputIds.add(getResult(input).firstParameterIndex());
+      shares.put(getResult(input).firstParameterIndex(), Share.PARTITIONS);
       if (input.source() != null) {
         sources.add(input.source());
       }
@@ -245,8 +252,22 @@ final class JoinDistributor {
         keyColumns.add(requireNonNull(findColumn(key)));
       }
     }
+    JoinInput driver = repartition.inputs().getFirst();
+    // Without key columns, no clause relies on finding all rows of one key in one task.
+    if (driver.source() != null
+        && !driver.source().isNullable()
+        && (keyColumns.isEmpty() || !combinesRows(block) || sizes.getMaxBroadcastBytes() == 0)) {
+      keyColumns.clear();
+      shares.put(getResult(driver).firstParameterIndex(), Share.SLICES);
+    }
     boolean rescansInputs = sources.stream().anyMatch(source -> isRescanned(source, block));
-    return Anchor.ofPartitions(new Partitioning(inputIds, sources, keyColumns, rescansInputs));
+    return Anchor.ofPartitions(new Partitioning(shares, sources, keyColumns, rescansInputs));
+  }
+
+  private static boolean combinesRows(Block block) {
+    return block.hasTrait(Trait.AGGREGATED)
+        || block.hasWindows()
+        || !block.getDistinctTerms().isEmpty();
   }
 
   /**
@@ -410,8 +431,16 @@ final class JoinDistributor {
                         .getBuilder()
                         .rewriteQuery(
                             rows.step().query(), sql -> "SELECT * FROM (" + sql + suffix));
+    boolean isWholeTable =
+        keyed == null
+            && leader.subquery() == null
+            && requireNonNull(leader.source()).formatFilters(planner.getSql()).isEmpty()
+            && !planner.getExchange().hasKeyFilter(partner);
     long maxPartnerBytes =
-        Math.min(sizes.estimateBytes(input) / MIN_FILTER_RATIO, sizes.getMaxBroadcastBytes());
+        Math.min(
+            sizes.estimateBytes(input)
+                / (isWholeTable ? MIN_WHOLE_TABLE_FILTER_RATIO : MIN_FILTER_RATIO),
+            sizes.getMaxBroadcastBytes());
     planner
         .getExchange()
         .setKeyFilter(rows, new ExchangeGraph.KeyFilter(step, partner, maxPartnerBytes));
