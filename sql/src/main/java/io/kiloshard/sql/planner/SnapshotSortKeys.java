@@ -8,6 +8,7 @@ import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -68,14 +69,20 @@ final class SnapshotSortKeys {
     var copy = new StringJoiner(", ", ", LATERAL (SELECT ", " OFFSET 0) " + COPY_NAME + ' ');
     columns.forEach(column -> copy.add(column.getSql() + " AS " + copyFormatter.apply(column)));
     QueryBody.Select select = requireNonNull(block.getSelect());
-    int fromEnd = select.from().getLast().span().end();
-    return "SELECT "
-        + String.join(", ", items)
-        + " FROM "
-        + writer.renderSpan(
-            block,
-            new Span(select.from().getFirst().span().start(), select.span().end()),
-            Map.of(new Span(fromEnd, fromEnd), copy.toString()));
+    String input =
+        writer.renderSpan(
+            block, new Span(select.from().getFirst().span().start(), select.span().end()));
+    // Bucket filters can extend the last entry of FROM, so its end is found in the rendered text.
+    var cursor = new TokenCursor(input);
+    while (!cursor.isAtEnd() && !cursor.isAtAny("where", "window")) {
+      // A qualified column can have the name of a keyword.
+      cursor.acceptTokens(".");
+      cursor.skipBalanced();
+    }
+    int fromEnd = cursor.getPreviousEnd();
+    return "SELECT %s FROM %s%s%s"
+        .formatted(
+            String.join(", ", items), input.substring(0, fromEnd), copy, input.substring(fromEnd));
   }
 
   private static List<SourceColumn> listMutableColumns(Block block) {

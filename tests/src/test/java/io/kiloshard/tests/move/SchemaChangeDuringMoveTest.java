@@ -339,6 +339,14 @@ class SchemaChangeDuringMoveTest {
             "owners LEFT JOIN (SELECT id, sum(100 / amount) FROM items GROUP BY id) s USING (id) WHERE sum > 1")) {
       assertThat(countRows(selection)).as(selection).isEqualTo(20);
     }
+    for (String source :
+        List.of(
+            "items",
+            "owners JOIN items ON items.id = owners.id",
+            "(items JOIN owners USING (id)) AS joined")) {
+      String lock = "SELECT amount FROM " + source + " ORDER BY 100 / amount FOR UPDATE";
+      assertThat(Sql.queryRows(connection, lock)).as(lock).hasSize(20);
+    }
     for (String write :
         List.of(
             "UPDATE items SET amount = 1 WHERE 100 / amount > 1",
