@@ -118,7 +118,7 @@ time. The [manual](../README.md#manual) describes today's.
 
 ## Bugs
 
-One entry for each bug of 593509b0 or of a later fix. The README lists those that are [open](../README.md#known-issues).
+One entry for each bug of 593509b0 or of a later fix. The manual lists those that are [open](../docs/known-issues.md).
 
 - [A transaction that a cutover had aborted read on without its writes](bugs/aborted-transaction-reads-on.md)
 - [`accept-data-loss` left wrong owners, or could never finish](bugs/accept-data-loss-incomplete.md)
@@ -254,6 +254,7 @@ One entry for each bug of 593509b0 or of a later fix. The README lists those tha
 - [An outer join lost its unmatched rows](bugs/outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bugs/overload-outlasts-slow-shard.md)
 - [A move failed after DROP ATTRIBUTE on a global index's key](bugs/dropped-attribute-stops-moves.md)
+- [A sorted `FOR UPDATE` returned rows out of order](bugs/sorted-lock-merges-new-keys.md)
 - [`pg_restore --jobs` omitted a global index](bugs/parallel-restore-omits-global-index.md)
 - [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bugs/parse-uses-outdated-types.md)
 - [A busy agent reported too few CPUs](bugs/pinned-agent-reports-few-cpus.md)
