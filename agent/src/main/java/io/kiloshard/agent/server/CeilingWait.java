@@ -6,7 +6,7 @@ import static io.kiloshard.core.clock.ClusterClock.MAX_WIDTH_NANOS;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.clock.ClusterClock;
-import java.util.concurrent.locks.LockSupport;
+import io.kiloshard.core.concurrent.Environment;
 
 /**
  * Delays a shard's activation until cluster time has reached the ceiling from which its timestamps
@@ -26,10 +26,10 @@ public final class CeilingWait {
         runtime.callOnLoop(
             () -> runtime.getService(ShardIsolation.class).getClock().getLastTimestamp());
     ClusterClock clock = runtime.getAgent().getClusterClock();
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     while (clock.getEarliest() < ceiling - MAX_WIDTH_NANOS
-        && System.nanoTime() - startNanos < MAX_WAIT_NANOS) {
-      LockSupport.parkNanos(POLL_NANOS);
+        && Environment.getNanos() - startNanos < MAX_WAIT_NANOS) {
+      Environment.sleepNanos(POLL_NANOS);
     }
     clock.reportTimestamp(ceiling);
   }

@@ -23,6 +23,7 @@ import io.kiloshard.proxy.transaction.CutHints;
 import io.kiloshard.proxy.transaction.CutRequest;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -753,6 +754,7 @@ final class ReadValidator {
 
   private void startCut(Round round, ShardStatement statement) {
     Transaction transaction = round.transaction;
+    boolean isFromHint = plan == null;
     if (plan == null && checksOrder && (transaction == null || !transaction.hasWritten())) {
       plan = CutHints.of(client).findPlan(statement);
     }
@@ -764,10 +766,12 @@ final class ReadValidator {
         current.hasSeveralRounds() || round.shardIds.isEmpty()
             ? client.listOwnerShardIds()
             : round.shardIds;
-    client.getView().recordStatementCut();
+    client.getView().recordCut(isFromHint ? CutReason.HINT : classifyCut(current));
     // A call that outlasts the hold must agree with snapshots that are older than the first call.
     getOrderCheck();
-    boolean isBrief = current.briefHoldMillis() > 0;
+    // An expired brief hold is replaced by snapshots, which the client's transaction must not
+    // import.
+    boolean isBrief = current.briefHoldMillis() > 0 && !round.staysInTransaction;
     heldShardIds =
         shardIds.stream()
             .filter(
@@ -806,6 +810,13 @@ final class ReadValidator {
       // No write may end the hold before the export.
       cut = cut.thenCombine(exported, (held, _) -> held);
     }
+  }
+
+  private CutReason classifyCut(ReadPlan current) {
+    if (locksRowsFirst) {
+      return CutReason.DEADLOCK;
+    }
+    return current.writes() || session.hasWritten() ? CutReason.WRITE : CutReason.CONFLICT;
   }
 
   private boolean coversRound(ReadPlan current, boolean writes) {
