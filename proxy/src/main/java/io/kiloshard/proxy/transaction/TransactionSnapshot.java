@@ -6,6 +6,7 @@ import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,7 @@ final class TransactionSnapshot {
                   });
     }
     if (cut == null || cut.isCompletedExceptionally()) {
+      client.getView().recordCut(CutReason.REPEATABLE_READ);
       cut =
           CutCoordinator.of(client)
               .takeSharedCut(client::listOwnerShardIds)
