@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * The {@link RecordedCommits} of all of an agent's shards, on the agent's disk. One thread writes
  * the entries of all waiting shards as one record, with one flush.
  *
- * <p>The log alternates between two preallocated files, so it also works on a full disk. Each begins with a
- * checkpoint of all shards, so the other file is obsolete once that is durable. See
+ * <p>The log alternates between two preallocated files, so it also works on a full disk. Each
+ * begins with a checkpoint of all shards, so the other file is obsolete once that is durable. See
  * journal/commit-log.md. Thread-safe.
  */
 final class CommitLog implements AutoCloseable {
