@@ -23,7 +23,7 @@ import io.kiloshard.agent.cache.PageCache;
 import io.kiloshard.agent.commit.CommitPipeline;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitMarker;
-import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.durability.DiskWitness;
 import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.Footprint;
@@ -38,6 +38,7 @@ import io.kiloshard.agent.transaction.InheritedTransactions;
 import io.kiloshard.agent.transaction.RuntimeIsolationHost;
 import io.kiloshard.agent.transaction.Transaction;
 import io.kiloshard.agent.transaction.TransactionTable;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
@@ -119,7 +120,7 @@ public final class ShardExecutor {
   /** Loads the shard's state and registers its services. Blocks the caller. */
   public static void install(
       ShardRuntime runtime,
-      CommitWitness witness,
+      DiskWitness witness,
       BatchPacer pacer,
       LoopPinner pinner,
       PageCache pageCache)
@@ -275,7 +276,7 @@ public final class ShardExecutor {
   }
 
   public boolean hasBacklog() {
-    return batchQueues.hasBacklog(System.nanoTime());
+    return batchQueues.hasBacklog(Environment.getNanos());
   }
 
   boolean isIdle(boolean ignoresSessionLocks) {
@@ -598,7 +599,7 @@ public final class ShardExecutor {
   }
 
   private void removeExpired() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Environment.getNanos();
     long deadlineNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(QUEUE_TIMEOUT_MILLIS);
     shard
         .requests()

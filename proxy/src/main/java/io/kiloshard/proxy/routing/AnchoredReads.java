@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.Cut;
 import io.kiloshard.proxy.transaction.CutCoordinator;
 import io.kiloshard.proxy.transaction.CutRequest;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.HashMap;
@@ -123,7 +124,7 @@ final class AnchoredReads {
   private CompletableFuture<ReadScope> exportCut(CompletableFuture<Void> earlierRounds) {
     TableSet tables = exportedTables;
     ShardClient client = session.getClient();
-    client.getView().recordStatementCut();
+    client.getView().recordCut(CutReason.SLOW_STATEMENT);
     var request = new CutRequest(client.listOwnerShardIds(), tables, Set.of(), false, 0, false);
     exportedCut = earlierRounds.thenCompose(_ -> CutCoordinator.of(client).takeCut(request));
     return exportedCut.thenApply(
