@@ -18,12 +18,15 @@ These figures come from a model of the network (round trips of 2 ms at least, 3.
 
 ## Decisions
 
-**Sources store nothing, and only follow the highest time.** Safety needs each source to be monotonic and to keep its rate, not to agree with the others;
+**Sources only follow the highest time.** Safety needs each source to be monotonic and to keep its rate, not to agree with the others;
 disagreement only widens the interval. Slewing toward the median would need each source to estimate its peers. Instead, every sample request carries a time that its sender has passed,
 and a source slews or steps up to that. Such a value is a lower bound, so the sources cannot ratchet each other ahead. The same field restarts the clock after all sources
 were down, and after a restore, since agents report their shards' durable timestamps. A step needs a silence longer than a sample's lifetime.
 
-The wall clock is read once, and only if no other source answers. Taking it at every start would make the others step, and so stop the clock, at each restart of an ID server:
+At first they stored nothing, on the guess that the nodes' reports suffice. A test on real processes refuted that: all nodes restarted with the wall clock an hour behind, one agent
+stayed down, and a write got a timestamp 3,554 s below an acknowledged commit of that agent's shard. Each source now keeps a ceiling in a file.
+
+The wall clock and that ceiling are read once, and only if no other source answers. Taking them at every start would make the others step, and so stop the clock, at each restart of an ID server:
 at 50 ppm, the two times differ by 4 s a day.
 
 **Nodes report timestamps, not extrapolated times.** Otherwise one machine with a fast counter would make the sources step again and again.
@@ -46,6 +49,9 @@ so a restarted shard waits out the lead of its durable ceiling.
 
 The first sample pays for waking both threads. Sampling uses the ID servers' RPC port rather than UDP, so that it needs no new port and no second kind of authentication.
 
+**A proxy checks its clock against every reply.** Pages of several agents use the proxy's interval as their start. A frozen counter would make an agent skip a pending write, so
+replies carry the agent's `earliest`, and a page whose start is contradicted is read from the shards. A freeze that is shorter than the reply's trip plus the interval goes unnoticed.
+
 ## The model
 
 `TimestampSimulationTest` runs the real estimator, sources and wait rules under writes, current reads and reads at a timestamp, some of them delayed by 3 s. Faults are
@@ -60,7 +66,6 @@ The first version of the model also passed without horizons, because its reads w
 
 ## Left for reads at a timestamp
 
-- `AgentClock.findHorizon` has only the model as its caller.
 - A decided timestamp from an agent with a wide interval raises its partners' clocks at once, and so their waits, by up to 10 ms. Delaying COMMIT PREPARED instead would prolong row locks.
 - A page waits for the newest commit of all its shards, not of its listing.
 - With three sources, a frozen source is not tolerated until its next sample, 100 ms later.

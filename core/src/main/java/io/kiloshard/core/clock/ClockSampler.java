@@ -1,5 +1,7 @@
 package io.kiloshard.core.clock;
 
+import io.kiloshard.core.concurrent.PeriodicTask;
+import java.time.Duration;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -33,6 +35,9 @@ public final class ClockSampler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClockSampler.class);
   private static final long RETRY_MILLIS = 400;
 
+  /** Shorter than the silence after a step, so that the file covers a time before it is served. */
+  private static final Duration STORE_INTERVAL = Duration.ofMillis(250);
+
   /** The first sample wakes both threads, so the second has a shorter round trip. */
   private static final int BURST_SIZE = 2;
 
@@ -62,6 +67,7 @@ public final class ClockSampler implements AutoCloseable {
   private final @Nullable ClockFaults faults;
   private final ClusterClock clock;
   private final @Nullable TimeSource ownSource;
+  private final @Nullable Thread storeThread;
   private final int sourceListHash;
   private final Counter contradictions;
   private boolean hadClock;
@@ -71,10 +77,17 @@ public final class ClockSampler implements AutoCloseable {
     faults = ClockFaults.find(config, nodeName);
     LongSupplier counter = faults == null ? RawCounter::readNanos : faults::readCounter;
     clock = new ClusterClock(counter, sources.size());
-    ownSource =
-        config.getNode(nodeName).role() == Role.ID_SERVER
-            ? new TimeSource(counter, System::currentTimeMillis)
-            : null;
+    if (config.getNode(nodeName).role() == Role.ID_SERVER) {
+      var stored = new StoredTime(config.getNodeDirectory(nodeName));
+      var source = new TimeSource(counter, System::currentTimeMillis, stored.getInitialCeiling());
+      ownSource = source;
+      storeThread =
+          new PeriodicTask(STORE_INTERVAL, () -> stored.coverTime(source.getFloor()))
+              .startThread("time-ceiling");
+    } else {
+      ownSource = null;
+      storeThread = null;
+    }
     sourceListHash =
         sources.stream().map(node -> node.host() + ":" + node.rpcPort()).toList().hashCode();
     contradictions = registry.counter("kiloshard.clock.contradictions");
@@ -126,6 +139,9 @@ public final class ClockSampler implements AutoCloseable {
 
   @Override
   public void close() {
+    if (storeThread != null) {
+      storeThread.interrupt();
+    }
     Transport.stopEventLoopGroup(group);
   }
 

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /**
  * One source of cluster time. While it answers, it follows its counter, and slews forward to the
  * highest time that another node has passed. It steps only after a silence in which all its samples
- * expire. It stores nothing, and does no I/O. Thread-safe.
+ * expire. It does no I/O. Thread-safe.
  */
 final class TimeSource {
   /** The answer of a source that is about to step. */
@@ -30,15 +30,17 @@ final class TimeSource {
 
   private final LongSupplier counter;
   private final LongSupplier wallMillis;
+  private final long storedCeiling;
   private long lastCounter;
   private long time = 1;
   private long lagNanos;
   private long silentUntil;
 
-  /** The counter value at which the source takes the wall clock, unless a peer answers before. */
+  /** The counter value at which the source takes the wall clock or {@link #storedCeiling}, unless a peer answers before. */
   private long wallClockDeadline;
 
-  TimeSource(LongSupplier counter, LongSupplier wallMillis) {
+  TimeSource(LongSupplier counter, LongSupplier wallMillis, long storedCeiling) {
+    this.storedCeiling = storedCeiling;
     this.counter = counter;
     this.wallMillis = wallMillis;
     lastCounter = counter.getAsLong();
@@ -99,7 +101,7 @@ final class TimeSource {
     if (lastCounter >= wallClockDeadline) {
       wallClockDeadline = Long.MAX_VALUE;
       long startMillis = Math.min(wallMillis.getAsLong() - EPOCH_MILLIS, MAX_START_MILLIS);
-      time = Math.max(time, TimeUnit.MILLISECONDS.toNanos(startMillis));
+      time = Math.max(time, Math.max(storedCeiling, TimeUnit.MILLISECONDS.toNanos(startMillis)));
       silentUntil = Math.max(silentUntil, lastCounter + SETTLING_NANOS);
     }
   }

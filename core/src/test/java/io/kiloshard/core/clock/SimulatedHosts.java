@@ -109,7 +109,7 @@ final class SimulatedHosts {
           downtimeNanos,
           () ->
               source =
-                  new TimeSource(this::readCounter, () -> wallOffsetMillis + now / MILLISECOND));
+                  new TimeSource(this::readCounter, () -> wallOffsetMillis + now / MILLISECOND, 0));
     }
 
     private long readCounter() {
