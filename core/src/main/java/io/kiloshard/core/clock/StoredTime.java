@@ -46,7 +46,9 @@ final class StoredTime {
 
   private static long readCeiling(Path file) {
     try {
-      return Files.exists(file) ? Json.decode(Files.readAllBytes(file), Content.class).ceiling() : 0;
+      return Files.exists(file)
+          ? Json.decode(Files.readAllBytes(file), Content.class).ceiling()
+          : 0;
     } catch (IOException | RuntimeException e) {
       LOG.warn("Ignoring the unreadable {}: {}", file, e.toString());
       return 0;

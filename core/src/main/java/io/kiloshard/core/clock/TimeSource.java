@@ -36,7 +36,10 @@ final class TimeSource {
   private long lagNanos;
   private long silentUntil;
 
-  /** The counter value at which the source takes the wall clock or {@link #storedCeiling}, unless a peer answers before. */
+  /**
+   * The counter value at which the source takes the wall clock or {@link #storedCeiling}, unless a
+   * peer answers before.
+   */
   private long wallClockDeadline;
 
   TimeSource(LongSupplier counter, LongSupplier wallMillis, long storedCeiling) {
