@@ -45,6 +45,7 @@ The exchange reuses the steps of [the distributed planner](distributed-planner.m
 - A stage has one key. A join with several keys is first rewritten into nested derived tables: tables joined within buckets, then the largest input with its small partners, then the inputs of one key.
   Sending rows to the buckets of a table in place was rejected, because each task would scan that table again.
 - A list of built-in types decides which columns share a hash. The partition is a second hash of that value, since PostgreSQL's hash join takes its bucket from the same low bits.
+  A self-join of 312,000 keys took 2,516 and 2,648 ms if their hashes had 16 of the 1,024 values of those bits, and 272 and 241 ms otherwise. **A shard's own hash joins on the shard key have this problem too**, since 64 shards divide those bits in the same way. That is not solved.
 - The estimate is one shard's `EXPLAIN`, times the number of shards. A cached plan asks for it once, and again only after a large execution. A broadcast that proves too large is planned again as a repartition.
 - Smaller inputs run first. If one turns out small, its keys filter the next, which then uses its index.
 - `count(DISTINCT x)` is partitioned by the group and `x`, and the counts are added. No task needs a whole group.
@@ -68,6 +69,10 @@ the density in the region that is being filled. Most likely its probe sequences 
 | Shuffled | 3.5 s | 1.7 s |
 
 Partitioning shuffles the rows. A query that can use an exchange no longer combines partial results in the proxy, and steps over long arrays get 64 MB.
+
+## Checks
+
+With limits of 1 kB in the proxy and 256 kB in the agents, 6,000 generated queries during 118 bucket moves all had PostgreSQL's result. One task of 464 MB, a median of 15 million values, ran in an agent with a heap of 4 GB.
 
 ## Not built
 

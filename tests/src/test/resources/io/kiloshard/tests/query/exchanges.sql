@@ -14,9 +14,9 @@ SELECT * FROM (SELECT order_id, rank() OVER (PARTITION BY merchant_id % 5 ORDER 
 SELECT order_id, sum(amount) OVER w, count(*) OVER (PARTITION BY status) FROM orders WINDOW w AS (PARTITION BY merchant_id, status);
 SELECT merchant_id, status, rank() OVER (PARTITION BY status ORDER BY sum(amount)) FROM orders GROUP BY 1, 2;
 -- Equal values with different spellings must meet in one partition.
-SELECT count(*) FROM (SELECT round(merchant_id::numeric, buyer_id::int % 3) FROM orders GROUP BY 1) g;
-SELECT count(*) FROM (SELECT DISTINCT merchant_id * CASE WHEN buyer_id % 2 = 0 THEN interval '1 day' ELSE interval '24 hours' END FROM orders) g;
-SELECT count(*) FROM (SELECT DISTINCT (merchant_id::text || repeat(' ', buyer_id::int % 3))::bpchar, 0 * (score - 1) FROM orders) g;
+SELECT count(*) FROM (SELECT round(merchant_id::numeric + n, buyer_id::int % 3) FROM orders, generate_series(1, 200) n GROUP BY 1) g;
+SELECT count(*) FROM (SELECT DISTINCT n * CASE WHEN buyer_id % 2 = 0 THEN interval '1 day' ELSE interval '24 hours' END FROM orders, generate_series(1, 200) n) g;
+SELECT count(*) FROM (SELECT DISTINCT (n::text || repeat(' ', buyer_id::int % 3))::bpchar, 0 * (score - 1) FROM orders, generate_series(1, 200) n) g;
 -- Keys of different types.
 SELECT o.order_id, i.order_id FROM orders o JOIN items i ON i.product_id = o.merchant_id;
 SELECT o.order_id, g.n FROM orders o JOIN (SELECT round(quantity, 2) AS k, count(*) AS n FROM items GROUP BY 1) g ON g.k = o.merchant_id;
