@@ -70,6 +70,32 @@ the density in the region that is being filled. Most likely its probe sequences 
 
 Partitioning shuffles the rows. A query that can use an exchange no longer combines partial results in the proxy, and steps over long arrays get 64 MB.
 
+## Against one PostgreSQL
+
+32 reports over 1.5 million orders and 6 million line items: 22 modelled on TPC-H, and 10 for a back office. Four shards and one PostgreSQL 15 ran alternately on the same 8 cores of an otherwise idle 32-core host.
+Both were restarted for each of three runs, so every figure includes planning and a cold JVM. PostgreSQL had its default two parallel workers. All results were equal.
+
+| Seconds | At 32eb72d9 | Now | One PostgreSQL |
+|---|---|---|---|
+| Profit by nation, six tables | 54000 | 1.21, 1.13, 1.27 | 1.21, 1.14, 1.17 |
+| Customers with returns | 54000 | 0.42, 0.48, 0.46 | 0.62, 0.58, 0.60 |
+| Orders per customer, outer join | 54000 | 1.02, 0.97, 1.03 | 0.78, 0.79, 0.88 |
+| Correlated sum | 54000 | 0.42, 0.38, 0.38 | 0.28, 0.25, 0.26 |
+| Monthly `count(DISTINCT)` | Over 30 | 1.09, 1.00, 1.02 | 1.12, 1.14, 1.07 |
+| Median | 54000 | 1.62, 1.40, 1.39 | 0.99, 1.00, 0.96 |
+| `stddev` | 54000 | 0.27, 0.24, 0.28 | 0.24, 0.24, 0.21 |
+| Top three of each month | 54000 | 2.07, 1.66, 1.60 | 2.61, 2.50, 2.37 |
+| Sorted export of a join | Answered | 1.69, 1.10, 1.07 | 0.45, 0.43, 0.40 |
+| NOT EXISTS on an indexed column | Answered | 0.56, 0.54, 0.46 | 0.11, 0.12, 0.10 |
+
+The geometric mean of the 32 ratios was 1.16, 1.1 and 1.12, which **misses the target of 0.5**. A report uses one process on each shard, so four shards have four against PostgreSQL's three.
+Even a plain scan therefore takes about 0.8 of its time, and half needs about eight shards or parallel workers in them.
+
+By the medians, one query misses the limit of three times: the NOT EXISTS, at 4.9. From its text, the likely cause is that it moves the distinct keys of all orders, where PostgreSQL probes an index. It was not profiled.
+The export's worst run took 3.8 times as long.
+
+Not measured: ten times the data, each planner rule by itself, and the effect on the latency of order traffic. The agents sort and transpose rows at normal priority.
+
 ## Checks
 
 With limits of 1 kB in the proxy and 256 kB in the agents, 6,000 generated queries during 118 bucket moves all had PostgreSQL's result. One task of 464 MB, a median of 15 million values, ran in an agent with a heap of 4 GB.
