@@ -54,14 +54,7 @@ public final class ShardRestorer {
     WalChain chain = archive.getChain(shard.id(), position.chainMillis());
     Path base = chain.getBaseDirectory(position.baseMillis());
     WalChain.Reader wal = chain.openReader(position);
-    var verification =
-        new ProcessBuilder(
-            installation.getProgram("pg_verifybackup").toString(), "--no-parse-wal", "--quiet");
-    Replication.SECRET_FILES.forEach(name -> verification.command().add("--ignore=" + name));
-    verification.command().add(base.toString());
-    PostgresInstallation.runToCompletion(verification, "");
-    PostgresInstallation.runToCompletion(
-        new ProcessBuilder("cp", "-R", base.toString(), directory.toString()), "");
+    copyBaseBackup(base, directory);
     for (String name : OBSOLETE_FILE_NAMES) {
       Files.deleteIfExists(directory.resolve(name));
     }
@@ -86,6 +79,22 @@ public final class ShardRestorer {
     List<String> localeRow = List.of(Files.readString(localeFile).split("\t", -1));
     Files.delete(localeFile);
     return DatabaseLocale.fromRow(localeRow);
+  }
+
+  /** Verifies the copy, because cp silently omits the files that a concurrent prune has deleted. */
+  private void copyBaseBackup(Path base, Path directory) throws IOException {
+    PostgresInstallation.runToCompletion(
+        new ProcessBuilder("cp", "-R", base.toString(), directory.toString()), "");
+    var verification =
+        new ProcessBuilder(
+            installation.getProgram("pg_verifybackup").toString(), "--no-parse-wal", "--quiet");
+    Replication.SECRET_FILES.forEach(name -> verification.command().add("--ignore=" + name));
+    verification.command().add(directory.toString());
+    try {
+      PostgresInstallation.runToCompletion(verification, "");
+    } catch (IOException e) {
+      throw new IOException("the copy of " + base + " does not match its manifest", e);
+    }
   }
 
   /**

@@ -25,6 +25,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.time.Duration;
 import java.time.Instant;
@@ -241,6 +242,34 @@ class RestoreTest {
             "--data-dir=" + directory.resolve("restored"));
 
     assertThat(restore.exitCode()).as(restore.toString()).isZero();
+  }
+
+  @Test
+  void restoreFailsIfItsBaseBackupIsPrunedDuringTheCopy() throws Exception {
+    Path archive = copyArchive("archive");
+    // This wrapper deletes a file that the recovery does not read, before cp lists its directory.
+    Path wrapper = Files.createDirectory(directory.resolve("bin")).resolve("cp");
+    Files.writeString(
+        wrapper,
+        """
+        #!/bin/sh
+        rm '%s'/shards/0/*/base-*/base/1/1259
+        exec /bin/cp "$@"
+        """
+            .formatted(archive));
+    Files.setPosixFilePermissions(wrapper, PosixFilePermissions.fromString("rwx------"));
+
+    Process restore =
+        CommandResult.startProcess(
+            Map.of("PATH", wrapper.getParent() + ":" + System.getenv("PATH")),
+            "backup",
+            "restore",
+            "--from=" + archive,
+            "--data-dir=" + directory.resolve("restored"));
+
+    assertThat(restore.errorReader().lines()).anyMatch(line -> line.contains("base/1/1259"));
+    assertThat(restore.waitFor()).isNotZero();
+    assertThat(directory.resolve("restored")).isEmptyDirectory();
   }
 
   @Test
