@@ -28,10 +28,12 @@ final class StandbyBuilder {
 
   /**
    * Half of the primary's limit in bytes. While a standby replays that, the primary writes less.
+   * The minimum is three segments, because each round of replay completes two itself.
    */
   private static final String SELECT_MAX_BACKLOG =
       """
-      SELECT CASE setting WHEN '-1' THEN 1::bigint << 62 ELSE setting::bigint << 19 END
+      SELECT greatest(CASE setting WHEN '-1' THEN 1::bigint << 62 ELSE setting::bigint << 19 END,
+                      3 * pg_size_bytes(current_setting('wal_segment_size')))
         FROM pg_settings WHERE name = 'max_slot_wal_keep_size'
       """;
 

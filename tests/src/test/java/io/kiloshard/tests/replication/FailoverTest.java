@@ -108,6 +108,25 @@ class FailoverTest extends FailoverFixture {
     load.verifyProgress("failover to the rebuilt standby");
   }
 
+  @Test
+  void rebuildEndsIfThePrimaryRetainsOnlyTwoSegments() throws Exception {
+    cluster =
+        TestCluster.builder()
+            .withShards(1)
+            .withStandbys(1)
+            .withPostgresParameter("max_slot_wal_keep_size", "8MB")
+            .start();
+    load = new CounterLoad(cluster);
+    waitForShard(FIRST, false);
+    cluster.crashNode(SECOND);
+    waitForShard(FIRST, true);
+    DurableFiles.deleteTree(getDirectory(SECOND));
+
+    cluster.startNode(SECOND);
+
+    waitForShard(FIRST, false);
+  }
+
   private long countRepairs() throws IOException {
     return cluster
         .readLog("controller-0")
