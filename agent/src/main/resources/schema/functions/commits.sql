@@ -73,3 +73,10 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT kiloshard.check_internal_call();
   SELECT pg_logical_emit_message(true, 'kiloshard.sequence', '');
 $$;
+
+CREATE OR REPLACE FUNCTION kiloshard.mark_commit() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  IF NOT kiloshard.is_internal_call() THEN PERFORM kiloshard.check_internal_call(); END IF;
+  RETURN kiloshard.take_mark();
+END
+$$;

@@ -61,6 +61,7 @@ public sealed class PendingRequest permits PendingStatement {
     registry.removeRequest(this);
     if (this instanceof PendingStatement && reply instanceof ShardReply.Completed) {
       registry.completedStatementCount++;
+io.kiloshard.core.concurrent.Experiment.count("batch");
     }
     releaseResources();
     replySink.accept(annotateReply(reply));

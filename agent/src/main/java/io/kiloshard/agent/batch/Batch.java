@@ -98,11 +98,23 @@ final class Batch {
     if (!hasWrites()) {
       return backend.runExchange(commands);
     }
+    int variant = io.kiloshard.core.concurrent.Experiment.MODE.equals("batch") ? io.kiloshard.core.concurrent.Experiment.variant : 1;
+    if (variant == 0 && !hasGuardedWrites()) {
+      var mark = new Command(MARK);
+      commands.add(mark);
+      setWritesMayBeVisible(true);
+      var clock = shard.isolation().getClock();
+      commitTimestamp = clock.issueTimestamp();
+      clock.recordCommit(commitTimestamp, writtenBuckets);
+      return backend.runExchange(commands).thenApply(outcome -> {
+        if (outcome.error() == null) commitCounter = shard.commitCounter().recordCommit(mark);
+        return outcome; });
+    }
     return (hasGuardedWrites() ? backend.runExchange(commands) : backend.runOpenExchange(commands))
         .thenCompose(
             outcome ->
                 (hasGuardedWrites() ? backend.isInValidTransaction() : outcome.error() == null)
-                    ? commitWrites(shard, backend, writtenBuckets)
+                    ? finishReads(variant, shard, commitWrites(shard, backend, writtenBuckets))
                     : backend.rollBack().thenApply(_ -> outcome));
   }
 
@@ -132,6 +144,18 @@ final class Batch {
               commitTimestamp = ((Completed) reply).timestamp();
               return new Outcome(commands.size(), null);
             });
+  }
+
+  private static final ShardStatement MARK = Command.createStatement(io.kiloshard.core.shard.InternalCall.createSql(
+      "mark_commit(), pg_catalog.pg_current_xact_id() WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"));
+  private List<PendingStatement> earlyRetries;
+
+  private CompletableFuture<Outcome> finishReads(int variant, ShardResources shard, CompletableFuture<Outcome> commit) {
+    if (variant == 2) {
+      earlyRetries = finishGroups(new Outcome(commands.size(), null), shard.metrics());
+      for (int index = 0; index < readCount; index++) statements.get(index).completeWithReply(createReply(index));
+    }
+    return commit;
   }
 
   private void appendStatement(int index) {
@@ -193,6 +217,7 @@ final class Batch {
 
   /** Replies to the combined reads that have a result, and returns those to queue again. */
   List<PendingStatement> finishGroups(Outcome outcome, ShardMetrics metrics) {
+    if (earlyRetries != null) return earlyRetries;
     var retries = new ArrayList<PendingStatement>();
     int completedCount = outcome.completedCount() - firstGroupIndex;
     for (int index = 0; index < groups.size(); index++) {
@@ -215,7 +240,7 @@ final class Batch {
     SqlException error = outcome.error();
     int failedIndex = countCompletedStatements(outcome);
     var retries = new ArrayList<PendingStatement>();
-    for (int index = 0; index < statements.size(); index++) {
+    for (int index = earlyRetries != null ? readCount : 0; index < statements.size(); index++) {
       PendingStatement statement = statements.get(index);
       statement.running = false;
       if (error == null) {

@@ -55,6 +55,7 @@ public final class CommitCoordinator {
    * class 08 if any part may have committed, and with another class only if none ever will.
    */
   public CompletableFuture<Void> commit() {
+io.kiloshard.core.concurrent.Experiment.count("protocol");
     if (preparedShardIds.isEmpty()) {
       return sendStep(getDecisionShardId(), Step.COMMIT).thenCompose(this::finishLocalCommit);
     }

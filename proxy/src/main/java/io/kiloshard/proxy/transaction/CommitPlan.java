@@ -49,6 +49,7 @@ public record CommitPlan(
       bucketsByShard.put(participant.shardId, participant.writtenBuckets);
       isOneRound &= participant.hints.isEmpty();
     }
+    if (io.kiloshard.core.concurrent.Experiment.MODE.equals("protocol")) isOneRound = io.kiloshard.core.concurrent.Experiment.variant == 1 && participants.size() <= 8;
     return new CommitPlan(
         tablesByShard,
         isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId),
