@@ -9,6 +9,8 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [isolation](isolation.md) | Fences, validation by age, and cuts on logical clocks. Retained snapshots fail at the user's commit rate |
 | [cluster-clock](cluster-clock.md) | Intervals from a quorum of ID servers, which store nothing. One wait rule covers nodes with and without a clock |
+| [commit-timestamps](commit-timestamps.md) | Issued between the last statement and COMMIT, logged in the WAL, and bounded by a durable ceiling. Both commit protocols stay |
+| [constructed-snapshots](constructed-snapshots.md) | A read at a timestamp imports a real snapshot that also hides the later commits |
 | [statement-executor](statement-executor.md) | One loop repeats statements, with one savepoint and one budget. Redirects and pages repeat only a call |
 | [cluster-simulation](cluster-simulation.md) | The real proxy and agent run in virtual time, over a model of PostgreSQL's wire protocol |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |

@@ -32,7 +32,7 @@ Four defects still destroyed a row: an xmin above a listed ID, a raised xmax, a 
 ## Tests
 
 `CommitTimestampTest` reads whole shards and single buckets at timestamps up to 200 ms old, beside eight contending writers with savepoints and escrow, `VACUUM FREEZE`, four killed nodes, a join and two moves.
-It compares every row with the version that the WAL's timestamps give, and ends with `amcheck`. A run on PostgreSQL 15 checked 7,307 reads, all exact. It also passes on 16.14 and 18.6.
+It compares every row with the version that the WAL's timestamps give, and ends with `amcheck`. A run on PostgreSQL 15.18 checked 7,307 reads, all exact. It also passes on 16.14 and 18.6. All three have the older layout.
 
 | Outcome since the agents' last restarts | Reads |
 |---|--:|
@@ -43,4 +43,4 @@ It compares every row with the version that the WAL's timestamps give, and ends 
 | Refused: below the horizon | 41 |
 | Refused: no snapshot | 1 |
 
-Not tested on a real server: an ID wraparound (only the file's text is), a release with the newer layout unless one of the above has it, a failover under such reads, and CREATE INDEX CONCURRENTLY beside them. The cost is not measured yet.
+Not tested on a real server: an ID wraparound (only the file's text is), reads on PostgreSQL 17 or with the newer layout, a failover under such reads, and CREATE INDEX CONCURRENTLY beside them. The cost is not measured yet.
