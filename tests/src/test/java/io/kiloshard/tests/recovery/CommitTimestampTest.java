@@ -121,7 +121,8 @@ class CommitTimestampTest {
       // A read of all shards could take a cut, which would tell them each other's timestamps.
       waitUntil(
           "the shard serves reads",
-          () -> Sql.tryExecuteSql(connection, "SELECT FROM counters WHERE id = 1").equals("success"));
+          () ->
+              Sql.tryExecuteSql(connection, "SELECT FROM counters WHERE id = 1").equals("success"));
       log.createSlot("shard-0-standby-0");
       incrementEachRow(connection);
       // The new primary has continued from its ceiling, far ahead of the target.
