@@ -13,7 +13,6 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.proxy.engine.InsertValuesOperator;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
@@ -340,7 +339,7 @@ record UniqueInsert(
             && write.findWrittenKey(store, claim.digest()).isPresent()) {
           if (!WriteReach.hasBeforeInsertTrigger(
               context.getGateway().getCatalog(), plan.text.getTable())) {
-            throw createRepetitionError();
+            throw InsertVariants.createRepetitionError();
           }
           repeatedRows.add(entry.getKey());
         }
@@ -372,12 +371,6 @@ record UniqueInsert(
                     ? CompletableFuture.allOf()
                     : recordUnavailableKeys(store, holders);
               });
-    }
-
-    private static SqlException createRepetitionError() {
-      return new SqlException(
-          SqlState.CARDINALITY_VIOLATION,
-          "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
 
     /**
@@ -498,89 +491,15 @@ record UniqueInsert(
         WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.text.getTable());
       }
       if (repeatedRows.contains(range.start())) {
-        return executeRepeatedRow(range.start());
+        return plan.variants.executeRepeatedRow(context, parameters, range.start());
       }
-      // The holder's shard key would change the arbiter or a generated column of these rows.
-      List<Integer> ownKeyRows =
-          diversions.keySet().stream()
-              .filter(
-                  rowIndex ->
-                      plan.hasKeyDependentArbiter() || plan.text.generatesFromGivenKey(rowIndex))
-              .toList();
-      return plan.variants
-          .checkDivertedRows(context, parameters, diversions.keySet())
-          .thenCompose(
-              _ ->
-                  ownKeyRows.isEmpty()
-                      ? CompletableFuture.allOf()
-                      : plan.variants.checkSubqueries(
-                          context,
-                          parameters,
-                          ownKeyRows.getFirst(),
-                          requireNonNull(diversions.get(ownKeyRows.getFirst()))))
-          .thenCompose(_ -> executeDivertedRows(range, diversions, ownKeyRows));
-    }
-
-    /**
-     * The rows in {@code ownKeyRows} run in their holders' buckets. The other diverted rows take
-     * their holders' keys.
-     */
-    private CompletableFuture<String> executeDivertedRows(
-        RowRange range, Map<Integer, String> diversions, List<Integer> ownKeyRows) {
-      var replacedKeys = new HashMap<>(diversions);
-      var bucketsByRow = new HashMap<Integer, Integer>();
-      for (int rowIndex : ownKeyRows) {
-        bucketsByRow.put(
-            rowIndex - range.start(),
-            plan.arbiters.getFirst().findRowBucket(requireNonNull(replacedKeys.remove(rowIndex))));
-      }
-      InsertText.RenderedRows rows =
-          plan.text.renderRows(parameters, range.start(), range.end(), replacedKeys);
-      return plan.variants
-          .planRows(context, rows)
-          .thenCompose(
-              operator -> {
-                // A plan with a locking clause cannot choose the buckets of its rows.
-                if (!ownKeyRows.isEmpty()
-                    && !(operator instanceof InsertValuesOperator)
-                    && !plan.hasKeyDependentArbiter()) {
-                  return executeDivertedRows(range, diversions, List.of());
-                }
-                return write
-                    .executeWrite(
-                        ownKeyRows.isEmpty()
-                            ? operator
-                            : InsertValuesOperator.divertRows(operator, bucketsByRow),
-                        rows.parameters())
-                    .exceptionally(
-                        failure -> {
-                          throw plan.variants.translateDiversionError(
-                              SqlException.from(failure), replacedKeys.keySet());
-                        });
-              });
-    }
-
-    /**
-     * Runs the row's BEFORE triggers on the shard of its own key, and fails unless one skips it.
-     */
-    private CompletableFuture<String> executeRepeatedRow(int rowIndex) {
-      InsertText.RenderedRows row = plan.text.renderFailingRow(parameters, rowIndex);
-      return plan.variants
-          .planRows(context, row)
-          .thenCompose(operator -> operator.execute(context, row.parameters().withResultFormats()))
-          .handle(
-              (result, failure) -> {
-                if (failure == null) {
-                  return result.commandTag();
-                }
-                // PostgreSQL finds the conflict before it checks any other index.
-                SqlException error = SqlException.from(failure);
-                throw error.hasSqlState(SqlState.CARDINALITY_VIOLATION)
-                        || error.hasSqlState(SqlState.UNIQUE_VIOLATION)
-                            && plan.text.getTable().name().name().equals(error.getFields().get('t'))
-                    ? createRepetitionError()
-                    : error;
-              });
+      return plan.variants.executeRows(
+          context,
+          write,
+          parameters,
+          new InsertVariants.Part(
+              range.start(), range.end(), diversions, plan.hasKeyDependentArbiter()),
+          plan.stores.getFirst()::findRowBucket);
     }
 
     private CompletableFuture<?> writeRows(RowRange range) {
