@@ -9,6 +9,8 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [isolation](isolation.md) | Fences, validation by age, and cuts on logical clocks. Retained snapshots fail at the user's commit rate |
 | [cluster-clock](cluster-clock.md) | Intervals from a quorum of ID servers, which store nothing. One wait rule covers nodes with and without a clock |
+| [statement-executor](statement-executor.md) | One loop repeats statements, with one savepoint and one budget. Redirects and pages repeat only a call |
+| [cluster-simulation](cluster-simulation.md) | The real proxy and agent run in virtual time, over a model of PostgreSQL's wire protocol |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
 | [busy-listing-cuts](busy-listing-cuts.md) | A page that waits for commits is copied first, so that later ones stay out of it |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
@@ -149,6 +151,7 @@ One entry for each bug of 593509b0 or of a later fix. The manual lists those tha
 - [Moves and joins indexed rows with another schema's function](bugs/copy-indexes-with-other-function.md)
 - [A restart or failover failed transactions](bugs/crash-fails-transactions.md)
 - [A cursor called its functions, and kept its locks, at other times than PostgreSQL](bugs/cursor-calls-function-at-wrong-time.md)
+- [A cursor imported a cut's snapshot into a READ COMMITTED transaction](bugs/cursor-imports-cut.md)
 - [A locking cursor did not wait for escrow reservations](bugs/cursor-locks-reserved-row.md)
 - [Cursors had the wrong snapshot, savepoint or settings](bugs/cursor-state.md)
 - [Autocommit reads got 40001 just after an agent was killed](bugs/cut-read-fails-beside-lost-agent.md)

@@ -29,6 +29,7 @@ import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ClusterView;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.netty.channel.EventLoop;
@@ -36,8 +37,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A proxy process: the SQL port, and the clients of the shards, ID servers and metadata. */
 public final class ProxyServer implements AutoCloseable {
@@ -61,9 +64,12 @@ public final class ProxyServer implements AutoCloseable {
     FunctionCounter.builder(
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
         .register(metrics.getRegistry());
-    FunctionCounter.builder(
-            "kiloshard.proxy.statement.cuts", view, ClusterView::getStatementCutCount)
-        .register(metrics.getRegistry());
+    for (CutReason reason : CutReason.values()) {
+      FunctionCounter.builder(
+              "kiloshard.proxy.statement.cuts", view.getCutCounter(reason), LongAdder::sum)
+          .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+          .register(metrics.getRegistry());
+    }
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
     metadata.watchRecord(

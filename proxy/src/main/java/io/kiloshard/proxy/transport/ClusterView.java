@@ -5,6 +5,7 @@ import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.clock.TimeInterval;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
@@ -41,6 +42,7 @@ public final class ClusterView {
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
   private final int agentLoopCount;
+  private final boolean readsAtTimestamps;
 
   /** The shards that some event loop has seen unavailable for longer than a restart takes. */
   final Set<Integer> stoppedShardIds = ConcurrentHashMap.newKeySet();
@@ -49,7 +51,7 @@ public final class ClusterView {
   final int proxyLoopCount;
   final int outageWaitPercent;
   final LongAdder pageFallbackCount = new LongAdder();
-  private final LongAdder statementCutCount = new LongAdder();
+  private final Map<CutReason, LongAdder> cutCounts = new ConcurrentHashMap<>();
 
   /** Shorter stalls are common on shared hosts, and must cause no error. */
   final long lostAgentMillis;
@@ -63,6 +65,7 @@ public final class ClusterView {
   public ClusterView(ClusterClock clock, ClusterConfig config) {
     this.clock = clock;
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
+    readsAtTimestamps = config.getBoolean(Setting.TIMESTAMP_READS);
     agentLoopCount = config.getInt(Setting.AGENT_EVENT_LOOPS);
     proxyLoopCount = config.getNodes(Role.PROXY).size() * config.getInt(Setting.PROXY_EVENT_LOOPS);
     lostAgentMillis = config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS);
@@ -115,16 +118,20 @@ public final class ClusterView {
     return pageFallbackCount.sum();
   }
 
+  public boolean readsAtTimestamps() {
+    return readsAtTimestamps;
+  }
+
   public TimeInterval readClusterTime() {
     return TimeInterval.readClock(clock);
   }
 
-  public void recordStatementCut() {
-    statementCutCount.increment();
+  public void recordCut(CutReason reason) {
+    getCutCounter(reason).increment();
   }
 
-  public long getStatementCutCount() {
-    return statementCutCount.sum();
+  public LongAdder getCutCounter(CutReason reason) {
+    return cutCounts.computeIfAbsent(reason, _ -> new LongAdder());
   }
 
   public Catalog getCatalog() {
@@ -169,14 +176,14 @@ public final class ClusterView {
   }
 
   public void expectRestart(List<Integer> shardIds) {
-    restart = new Restart(shardIds, System.nanoTime());
+    restart = new Restart(shardIds, Environment.getNanos());
   }
 
   /** Tests whether an outage of the shard is planned, so that statements wait for its end. */
   public boolean isRestarting(int shardId) {
     Restart current = restart;
     return current.shardIds().contains(shardId)
-        && System.nanoTime() - current.startNanos() < RESTART_TIMEOUT_NANOS;
+        && Environment.getNanos() - current.startNanos() < RESTART_TIMEOUT_NANOS;
   }
 
   /** Returns the highest commit counter seen from a shard, which exposes a stale disk. */
