@@ -160,6 +160,7 @@ One entry for each bug of 593509b0 or of a later fix. The manual lists those tha
 - [Deadlocks that one PostgreSQL does not have (K25)](bugs/deadlocks-without-cycle.md)
 - [Deferred checks ran when other parts were already prepared](bugs/deferred-check-inside-commit.md)
 - [A deferred trigger's writes fail a cross-shard COMMIT](bugs/deferred-trigger-fails-commit.md)
+- [A delayed change removed another shard's row from a shared listing](bugs/delayed-row-replaces-other-shard.md)
 - [Tables that a foreign key joins could not be sharded](bugs/django-recipe-fails-with-added-foreign-key.md)
 - [ON CONFLICT DO NOTHING locks an existing global key](bugs/do-nothing-locks-existing-key.md)
 - [A domain's sequence default made all later DDL fail](bugs/domain-default-stops-ddl.md)

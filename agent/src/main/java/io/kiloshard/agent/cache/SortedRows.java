@@ -169,8 +169,10 @@ final class SortedRows {
   }
 
   /**
-   * Adds {@code row}, or replaces the one with its sort key, which must be unique. Returns its
-   * index, or -1 if it lies beyond the known rows.
+   * Adds {@code row}, or replaces the one with its sort key and {@code bucket}. Returns its index,
+   * or -1 if it lies beyond the known rows. The sort key must be unique. Another bucket can still
+   * have it here, until the refresh that follows that row's deletion, because the changes of two
+   * shards arrive in any order.
    */
   int putRow(byte[] row, int bucket, RowComparator comparator, int maxRowCount) {
     RowCursor cursor = comparator.createCursor(new RowBatch(row, 0, row.length, 1));
@@ -178,7 +180,10 @@ final class SortedRows {
     if (!coversRows(index + 1)) {
       return -1;
     }
-    if (index < rowCount && cursor.compareKeys(rows[offset + index]) == 0) {
+    while (hasSortKey(index, cursor) && buckets[offset + index] != bucket) {
+      index++;
+    }
+    if (hasSortKey(index, cursor)) {
       rowBytes -= rows[offset + index].length;
     } else {
       if (offset == 0) {
@@ -192,6 +197,10 @@ final class SortedRows {
     buckets[offset + index] = (short) bucket;
     rowBytes += row.length;
     return index;
+  }
+
+  private boolean hasSortKey(int index, RowCursor cursor) {
+    return index < rowCount && cursor.compareKeys(rows[offset + index]) == 0;
   }
 
   /** Drops the rows beyond {@code maxRowCount}, and makes space for an eighth more. */

@@ -155,6 +155,37 @@ class SharedPageServiceTest {
   }
 
   @Example
+  void delayedRowKeepsTheRowWithItsSortKeyOnAnotherShard() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 2, 2, 1 << 20, 0);
+    long key = 0;
+    simulation.bucketByKey.put(key, simulation.shardPublishers.getLast().findReachableBuckets().findNext(0));
+    simulation.commitRow(key, 0L);
+    for (int readCount = 0; readCount < 3; readCount++) {
+      simulation.countQueriesOfRead(0, NO_CURSOR);
+      simulation.advanceTime(300);
+      simulation.runAllEvents();
+    }
+    simulation.delayRepliesFromLastAgent();
+    simulation.startWrite(key, /* isDelete= */ false, false);
+    simulation.runAllEvents();
+    simulation.advanceTime(600);
+    simulation.runAllEvents();
+    simulation.startWrite(key, /* isDelete= */ true, false);
+    simulation.runAllEvents();
+    simulation.bucketByKey.put(key, 0);
+    simulation.startWrite(key, /* isDelete= */ false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countPendingWrites()).isZero();
+
+    // The update arrives, and a read applies it before the batch with the deletion is requested.
+    simulation.delayRequestsToLastAgent();
+    simulation.runAllEvents();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+
+    assertRecovery(simulation);
+  }
+
+  @Example
   void inheritedTransactionAffectsOnlyThePagesOfItsTables() {
     SharedPageSimulation simulation = createWarmSimulation();
     CommitObserver observer = simulation.observers.getFirst();
