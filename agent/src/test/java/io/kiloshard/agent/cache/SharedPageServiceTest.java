@@ -158,7 +158,8 @@ class SharedPageServiceTest {
   void delayedRowKeepsTheRowWithItsSortKeyOnAnotherShard() {
     var simulation = new SharedPageSimulation(new Random(1), 1, 2, 2, 1 << 20, 0);
     long key = 0;
-    simulation.bucketByKey.put(key, simulation.shardPublishers.getLast().findReachableBuckets().findNext(0));
+    simulation.bucketByKey.put(
+        key, simulation.shardPublishers.getLast().findReachableBuckets().findNext(0));
     simulation.commitRow(key, 0L);
     for (int readCount = 0; readCount < 3; readCount++) {
       simulation.countQueriesOfRead(0, NO_CURSOR);
