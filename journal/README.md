@@ -11,6 +11,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [cluster-clock](cluster-clock.md) | Intervals from a quorum of ID servers, which store nothing. One wait rule covers nodes with and without a clock |
 | [statement-executor](statement-executor.md) | One loop repeats statements, with one savepoint and one budget. Redirects and pages repeat only a call |
 | [cluster-simulation](cluster-simulation.md) | The real proxy and agent run in virtual time, over a model of PostgreSQL's wire protocol |
+| [timestamp-reads-in-the-proxy](timestamp-reads-in-the-proxy.md) | The first call decides; one agent confirms that the timestamp is not in the past |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
 | [busy-listing-cuts](busy-listing-cuts.md) | A page that waits for commits is copied first, so that later ones stay out of it |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
