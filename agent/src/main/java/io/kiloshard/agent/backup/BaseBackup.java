@@ -1,5 +1,6 @@
 package io.kiloshard.agent.backup;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.backup.ArchiveFiles;
 import io.kiloshard.core.backup.WalChain;
@@ -42,7 +43,7 @@ final class BaseBackup {
     this.chain = chain;
     this.baseMillis = baseMillis;
     this.timeline = timeline;
-    directory = chain.directory().resolve(PARTIAL_PREFIX + System.currentTimeMillis());
+    directory = chain.directory().resolve(PARTIAL_PREFIX + Environment.getEpochMillis());
     thread =
         runtime.startThread(
             "base-backup",

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.durability;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
@@ -190,7 +191,7 @@ public final class CommitWitness implements DiskWitness, AutoCloseable {
 
   private void waitForWitnesses(ShardRuntime runtime, CommitCounter history)
       throws SQLException, InterruptedException {
-    long reportNanos = System.nanoTime() + WAIT_REPORT_DELAY.toNanos();
+    long reportNanos = Environment.getNanos() + WAIT_REPORT_DELAY.toNanos();
     List<String> reportedNames = List.of();
     boolean isMetadataChecked = false;
     boolean isSoleCandidate = false;
@@ -223,7 +224,7 @@ public final class CommitWitness implements DiskWitness, AutoCloseable {
       }
       var wait = new WitnessWait(runtime.getInfo().name(), names);
       waits.put(runtime, wait);
-      if (System.nanoTime() - reportNanos > 0 && !names.equals(reportedNames)) {
+      if (Environment.getNanos() - reportNanos > 0 && !names.equals(reportedNames)) {
         LOG.warn(wait.formatMessage());
         reportedNames = names;
       }

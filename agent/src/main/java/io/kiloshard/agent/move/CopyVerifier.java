@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.move.TableChecksums.Difference;
 import io.kiloshard.agent.move.TableChecksums.Readers;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -106,11 +107,11 @@ record CopyVerifier(
             oldSource, "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(snapshotName));
         Queries.execute(oldTarget, HOLD_SNAPSHOT_SQL);
         changes.advanceSnapshot(checksums::recordChange);
-        long startNanos = System.nanoTime();
+        long startNanos = Environment.getNanos();
         readers.target().setNetworkTimeout(Runnable::run, ImportWriter.SCAN_TIMEOUT_MILLIS);
         checksums.correctSums(new Readers(oldSource, oldTarget), readers);
         readers.target().setNetworkTimeout(Runnable::run, ImportWriter.TIMEOUT_SECONDS * 1000);
-        correctionNanos = System.nanoTime() - startNanos;
+        correctionNanos = Environment.getNanos() - startNanos;
         oldTarget.commit();
         oldSource.commit();
       } while (!checksums.compareChunk(readers, changes.computeChunkDeadline(correctionNanos)));
@@ -198,7 +199,7 @@ record CopyVerifier(
             }
             TableChecksums checksums = checksumFactory.apply(tables);
             checksums.compareChunk(
-                new Readers(source, target), System.nanoTime() + Long.MAX_VALUE / 2);
+                new Readers(source, target), Environment.getNanos() + Long.MAX_VALUE / 2);
             return checksums.getDifferences();
           });
     } finally {

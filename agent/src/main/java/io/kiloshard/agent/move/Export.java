@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.ownership.Ownership;
@@ -80,7 +81,7 @@ final class Export {
         phase,
         copier.getCopiedRowCount(),
         copier.getMaxRowsPerSecond(),
-        wait != null && System.nanoTime() - wait.startNanos >= MIN_REPORTED_WAIT_NANOS
+        wait != null && Environment.getNanos() - wait.startNanos >= MIN_REPORTED_WAIT_NANOS
             ? wait.reason
             : null);
   }
@@ -198,7 +199,7 @@ final class Export {
     currentWait =
         new Wait(
             reason,
-            previous != null && phase != Phase.STARTING ? previous.startNanos : System.nanoTime());
+            previous != null && phase != Phase.STARTING ? previous.startNanos : Environment.getNanos());
   }
 
   static SqlException createSchemaChangeError() {
@@ -233,9 +234,9 @@ final class Export {
       if (phase != Phase.CUTOVER && movesSequences()) {
         sequences.tryCopyPositions();
       }
-      long startNanos = System.nanoTime();
+      long startNanos = Environment.getNanos();
       changes.catchUp();
-      lagMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      lagMillis = TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - startNanos);
       return lagMillis;
     }
 
@@ -246,7 +247,7 @@ final class Export {
     @Override
     public void holdWrites() {
       phase = Phase.CUTOVER;
-      holdStartNanos = System.nanoTime();
+      holdStartNanos = Environment.getNanos();
       BucketGate.Hold started =
           runtime.callOnLoop(() -> runtime.getGate().holdWrites(attempt.buckets()));
       hold = started;
@@ -321,7 +322,7 @@ final class Export {
           attempt.buckets().size(),
           runtime.getInfo().name(),
           attempt.targetShardId(),
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - holdStartNanos));
+          TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - holdStartNanos));
     }
 
     @Override

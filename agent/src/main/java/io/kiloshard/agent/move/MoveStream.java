@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.move.ChangeTranslator.Change;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
@@ -135,9 +136,9 @@ final class MoveStream implements ChangeSink<Change> {
     observer = changeObserver;
     follower.catchUp(source);
     flushBatch();
-    long startNanos = System.nanoTime();
+    long startNanos = Environment.getNanos();
     recopier.replaceRows(source, translator.takeChangedRows(), translator.getProgress(), writer);
-    recopyNanos = System.nanoTime() - startNanos;
+    recopyNanos = Environment.getNanos() - startNanos;
   }
 
   /** Returns the time that a statement of a chunk should take at most. */
@@ -147,7 +148,7 @@ final class MoveStream implements ChangeSink<Change> {
 
   /** Returns the end of a chunk that starts now, after {@code correctionNanos} for checksums. */
   long computeChunkDeadline(long correctionNanos) {
-    return System.nanoTime()
+    return Environment.getNanos()
         + Math.max(minChunkNanos, MIN_CHUNK_TO_OVERHEAD_RATIO * (recopyNanos + correctionNanos));
   }
 

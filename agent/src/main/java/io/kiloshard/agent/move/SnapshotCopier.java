@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
@@ -50,8 +51,8 @@ final class SnapshotCopier {
       new ArrayBlockingQueue<>(MAX_CONCURRENT_BATCHES);
   private final AtomicLong copiedRowCount = new AtomicLong();
   private volatile int maxRowsPerSecond;
-  private long nextBatchNanos = System.nanoTime();
-  private long nextLimitNanos = System.nanoTime();
+  private long nextBatchNanos = Environment.getNanos();
+  private long nextLimitNanos = Environment.getNanos();
   private double sampledStreamCount;
   private int pendingBatchCount;
   private final Queue<byte[]> bufferedRows = new ArrayDeque<>();
@@ -61,7 +62,7 @@ final class SnapshotCopier {
   /** The copied rows for which the throttle has not slept yet. */
   private long unthrottledRowCount;
 
-  private long chunkDeadlineNanos = System.nanoTime();
+  private long chunkDeadlineNanos = Environment.getNanos();
 
   SnapshotCopier(ShardRuntime runtime, BucketSet buckets, StreamLimit streamLimit) {
     this.runtime = runtime;
@@ -113,7 +114,7 @@ final class SnapshotCopier {
             || Objects.requireNonNull(progress.getScan()).isComplete()) {
           progress.finishTable();
         }
-        if (System.nanoTime() - deadlineNanos >= 0) {
+        if (Environment.getNanos() - deadlineNanos >= 0) {
           break;
         }
       }
@@ -275,16 +276,16 @@ final class SnapshotCopier {
       new ExecutorCompletionService<>(executor, completedBatches)
           .submit(
               () -> {
-                long startNanos = System.nanoTime();
+                long startNanos = Environment.getNanos();
                 writer.copyRows(moving, copyInSql, data);
                 long busyNanos =
-                    Math.min(System.nanoTime() - startNanos, CopyBudget.MAX_BUSY_NANOS);
+                    Math.min(Environment.getNanos() - startNanos, CopyBudget.MAX_BUSY_NANOS);
                 TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / dutyCycle - 1)));
                 return data.length;
               });
       copiedRowCount.addAndGet(rowCount);
       unthrottledRowCount += rowCount;
-      if (System.nanoTime() - chunkDeadlineNanos < 0) {
+      if (Environment.getNanos() - chunkDeadlineNanos < 0) {
         throttleRows();
       }
     }
@@ -292,9 +293,9 @@ final class SnapshotCopier {
 
   /** Asks the {@link StreamLimit} at most once per sample interval. */
   synchronized double sampleStreamCount() throws InterruptedException {
-    if (System.nanoTime() - nextLimitNanos >= 0) {
+    if (Environment.getNanos() - nextLimitNanos >= 0) {
       sampledStreamCount = Math.min(streamLimit.awaitStreamCount(), MAX_CONCURRENT_BATCHES);
-      nextLimitNanos = System.nanoTime() + CopyBudget.SAMPLE_INTERVAL_NANOS;
+      nextLimitNanos = Environment.getNanos() + CopyBudget.SAMPLE_INTERVAL_NANOS;
     }
     return sampledStreamCount;
   }
@@ -313,12 +314,12 @@ final class SnapshotCopier {
       long stepCount = Math.min(unthrottledRowCount, rate / 10 + 1);
       unthrottledRowCount -= stepCount;
       nextBatchNanos += TimeUnit.SECONDS.toNanos(stepCount) / rate;
-      TimeUnit.NANOSECONDS.sleep(nextBatchNanos - System.nanoTime());
-      if (unthrottledRowCount > 0 && System.nanoTime() - chunkDeadlineNanos >= 0) {
+      TimeUnit.NANOSECONDS.sleep(nextBatchNanos - Environment.getNanos());
+      if (unthrottledRowCount > 0 && Environment.getNanos() - chunkDeadlineNanos >= 0) {
         return;
       }
     }
-    nextBatchNanos = System.nanoTime();
+    nextBatchNanos = Environment.getNanos();
   }
 
   private void waitForBatches(int maxPendingCount) throws InterruptedException, ExecutionException {

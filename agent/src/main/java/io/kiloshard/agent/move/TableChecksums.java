@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.move.ChangeTranslator.Change;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.postgres.Queries;
@@ -171,7 +172,7 @@ final class TableChecksums {
                     connection,
                     deadlineNanos,
                     elapsedNanos -> finishRange(connection, start, elapsedNanos)));
-        if (System.nanoTime() - deadlineNanos >= 0) {
+        if (Environment.getNanos() - deadlineNanos >= 0) {
           return;
         }
       }
