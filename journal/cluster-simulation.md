@@ -59,9 +59,11 @@ They now have virtual threads, of which only one runs at a time.
 | A cut is repeated after a shard's restart | None |
 | A held cut awaits local commits | None |
 | A write's hold lasts until it has its snapshot | None |
+| Validation counts the commits in progress | None |
 | A rejected attempt is rolled back | None. The check for remaining effects then gives `40001`, which is no violation |
 
-The first three survivors need a crash or an inquiry within a few milliseconds of a cut. `IsolationSimulation` has far more of those, and notices the first, so it stays for commits, fences and cuts, without validation.
+The simulation is no evidence for the last six rules. The first five probably need a commit, a crash or an inquiry within a short interval of a read, which its random delays rarely produce.
+`IsolationSimulation` has far more commits and crashes, and notices the first, so it stays for commits, fences and cuts, without validation.
 
 ## What it omits
 
