@@ -1,9 +1,9 @@
 package io.kiloshard.agent.backup;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.backup.ArchiveFiles;
 import io.kiloshard.core.backup.WalChain;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;

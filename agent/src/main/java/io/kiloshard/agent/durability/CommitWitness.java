@@ -1,9 +1,9 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.file.DurableFiles;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.move.TableChecksums.Difference;
 import io.kiloshard.agent.move.TableChecksums.Readers;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -9,6 +8,7 @@ import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.postgres.Queries;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.ownership.Ownership;
@@ -8,6 +7,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
@@ -199,7 +199,9 @@ final class Export {
     currentWait =
         new Wait(
             reason,
-            previous != null && phase != Phase.STARTING ? previous.startNanos : Environment.getNanos());
+            previous != null && phase != Phase.STARTING
+                ? previous.startNanos
+                : Environment.getNanos());
   }
 
   static SqlException createSchemaChangeError() {

@@ -1,9 +1,9 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.move.ChangeTranslator.Change;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;

@@ -1,9 +1,9 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.replication.PageScan;
 import io.kiloshard.replication.RowCopier;
