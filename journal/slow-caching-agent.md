@@ -80,3 +80,58 @@ Revocation must not become the normal case, because a page needs all leases at o
 | One subscriber always acknowledges late | From a page's third failed attempt on, it asks for a timeout of 8 ms, and doubles that until pages finish. It halves every second |
 
 The last rule trades writes for pages, so an agent that never runs for two round trips in a row delays writes as before.
+With the busiest listing's agent stopped for 15 ms of every 20, the writes' p99 rose from 16 to 44 ms. At 45 ms of every 50, when that machine
+is also overloaded, it rose from 20 to 506 ms, and most pages failed (one run each on a busy host, without a run of the old code).
+
+A handover is the answer to that case. It was not built, because a late acknowledgement does not tell a slow machine from the agent of the
+busiest listing, and handing that listing over would only move the load and discard its rows. It needs the comparison of machines that a switchover needs too.
+
+## Deep pages
+
+With revocation alone, `slow-200+deep-cursors` still delayed writes, through 15 to 28 cuts a second. A page beyond the cached rows was a scatter of
+the proxy. A busy merchant has a commit during each scatter, so the order check failed, and a cut makes all commits wait for the slowest shard.
+
+| Option | Verdict |
+|---|---|
+| Read twice, and compare the rows | Not exact: a value can change and change back |
+| Read at a timestamp | Needs the cluster clock. The caching agent is the fallback without one |
+| The caching agent queries the shards, if the page's own listing is current | No gain: 84 of 100 pages a second still went to the proxy. A client with other result formats has no listing |
+| **The same, through any listing of the merchant** | No cut. The agent compares the sort keys of the concurrent writes with the page's range |
+
+Such queries once overloaded [the busiest listing's agent](shared-page-cache.md#the-busiest-listing-again), so it sends at most 2,500 a second.
+At 64 shards that is only 39 pages a second for each agent.
+
+A stall also evicted a busy listing, because more than 128 changes arrived without a page between them. A batch now counts once, and a shared listing keeps up to
+4 MB of changes. That was found by reading and shown in the simulation, but not timed alone.
+
+## Results
+
+Commit `f27208c2`, in the same set-up, but the stopped agent is the one with the most pages (`--slow-agent busiest-cache`). Each cell has three runs of the p99
+in ms, with the fault over without. The ceilings were 14,400 to 38,300 ops/s, because the host was noisy during the first run and part of the third. No request failed, and no answer was wrong.
+
+| Scenario | Writes | Point reads | Pages with the fault | Cuts a second |
+|---|---|---|---|---|
+| `slow-200+deep-cursors` | 19/21, 26/27, 29/27 | 12/13, 20/18, 21/15 | 204, 227, 245 | 0 |
+| `slow-200`, `--merchants 5` | 18/19, 34/30, 26/36 | 10/13, 26/22, 13/29 | 216, 239, 1,212 | 0, 0, 12 |
+| `rotating-200`, `--merchants 5` | 15/13, 27/32, 16/17 | 9/11, 22/27, 10/9 | 305, 336, 326 | 0 |
+| `slow-200+shard-add` | 24/12, 45/23, 75/26 | 15/6, 33/12, 44/16 | 213, 237, 246 | 0 |
+
+- `shard-add` misses the ratio of 1.5, although its p99 stays far below one stop. A growth without the fault was not run, so its own share is unknown.
+- The pages of a stopped agent also wait for every other agent that has revoked its leases. With two slow machines that is the second one's stop too.
+- The third run with 5 merchants took 140 cuts a second before its fault began, with a page p99 of 1.3 s, and recovered during the fault. The cause is unknown.
+- 16 shards, and 800 deep pages a second, have not been measured.
+
+| `bin/verify` with the shared cache | Operations | Faults | Violations |
+|---|--:|--:|--:|
+| 5 agents, all fault kinds, before the deep pages | 663,784 | 49 | 0 |
+| 4 agents with standbys, all fault kinds | 322,078 | 29 | 0 |
+| 4 agents, which are killed, paused and cut off during moves (`f27208c2`) | 779,476 | 50 | 0 |
+
+Changes of different shards now overtake each other after a few milliseconds, where that needed an expired lease before. This made an older fault
+frequent: a late row replaced another shard's row with the same sort key.
+
+## What remains
+
+- **Renewals** of the 500 ms leases and heartbeats still connect every pair of agents. Only the new calls are linear. The lease could last many seconds if a new primary
+  revoked its predecessor's leases through the witnesses, but it would have to find every subscriber's term.
+- **The busiest listing** still has one agent. With 5 merchants the ceiling was 5 to 30% lower than that of the other cluster in five of six runs, and 62% lower in the noisy one. No profile shows why.
