@@ -13,6 +13,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [constructed-snapshots](constructed-snapshots.md) | A read at a timestamp imports a real snapshot that also hides the later commits |
 | [statement-executor](statement-executor.md) | One loop repeats statements, with one savepoint and one budget. Redirects and pages repeat only a call |
 | [cluster-simulation](cluster-simulation.md) | The real proxy and agent run in virtual time, over a model of PostgreSQL's wire protocol |
+| [timestamp-reads-in-the-proxy](timestamp-reads-in-the-proxy.md) | The first call decides; one agent confirms that the timestamp is not in the past |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
 | [busy-listing-cuts](busy-listing-cuts.md) | A page that waits for commits is copied first, so that later ones stay out of it |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
@@ -162,6 +163,7 @@ One entry for each bug of 593509b0 or of a later fix. The manual lists those tha
 - [Deadlocks that one PostgreSQL does not have (K25)](bugs/deadlocks-without-cycle.md)
 - [Deferred checks ran when other parts were already prepared](bugs/deferred-check-inside-commit.md)
 - [A deferred trigger's writes fail a cross-shard COMMIT](bugs/deferred-trigger-fails-commit.md)
+- [A delayed change removed another shard's row from a shared listing](bugs/delayed-row-replaces-other-shard.md)
 - [Tables that a foreign key joins could not be sharded](bugs/django-recipe-fails-with-added-foreign-key.md)
 - [ON CONFLICT DO NOTHING locks an existing global key](bugs/do-nothing-locks-existing-key.md)
 - [A domain's sequence default made all later DDL fail](bugs/domain-default-stops-ddl.md)
