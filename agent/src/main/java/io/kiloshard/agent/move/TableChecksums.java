@@ -2,6 +2,7 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.move.ChangeTranslator.Change;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.replication.ChangedRows;
@@ -171,7 +172,7 @@ final class TableChecksums {
                     connection,
                     deadlineNanos,
                     elapsedNanos -> finishRange(connection, start, elapsedNanos)));
-        if (System.nanoTime() - deadlineNanos >= 0) {
+        if (Environment.getNanos() - deadlineNanos >= 0) {
           return;
         }
       }
