@@ -7,6 +7,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
@@ -80,7 +81,7 @@ final class Export {
         phase,
         copier.getCopiedRowCount(),
         copier.getMaxRowsPerSecond(),
-        wait != null && System.nanoTime() - wait.startNanos >= MIN_REPORTED_WAIT_NANOS
+        wait != null && Environment.getNanos() - wait.startNanos >= MIN_REPORTED_WAIT_NANOS
             ? wait.reason
             : null);
   }
@@ -198,7 +199,9 @@ final class Export {
     currentWait =
         new Wait(
             reason,
-            previous != null && phase != Phase.STARTING ? previous.startNanos : System.nanoTime());
+            previous != null && phase != Phase.STARTING
+                ? previous.startNanos
+                : Environment.getNanos());
   }
 
   static SqlException createSchemaChangeError() {
@@ -233,9 +236,9 @@ final class Export {
       if (phase != Phase.CUTOVER && movesSequences()) {
         sequences.tryCopyPositions();
       }
-      long startNanos = System.nanoTime();
+      long startNanos = Environment.getNanos();
       changes.catchUp();
-      lagMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      lagMillis = TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - startNanos);
       return lagMillis;
     }
 
@@ -246,7 +249,7 @@ final class Export {
     @Override
     public void holdWrites() {
       phase = Phase.CUTOVER;
-      holdStartNanos = System.nanoTime();
+      holdStartNanos = Environment.getNanos();
       BucketGate.Hold started =
           runtime.callOnLoop(() -> runtime.getGate().holdWrites(attempt.buckets()));
       hold = started;
@@ -321,7 +324,7 @@ final class Export {
           attempt.buckets().size(),
           runtime.getInfo().name(),
           attempt.targetShardId(),
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - holdStartNanos));
+          TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - holdStartNanos));
     }
 
     @Override
