@@ -38,17 +38,18 @@ A comparison of whole builds failed: on an oversubscribed host, one commit gave 
 inside one running cluster, in random order (`benchmarks/time-slices` there). It counts the statements that the agent completes. The cluster has 8 shards on 8 CPUs, shared with the generator, and 300,000 orders.
 The baseline is one exchange with the old mark. Transactions log their message in all variants, so its cost for them is not included. Intervals are 95%.
 
-The host's load average was 60 to 80 on 32 CPUs:
+Three runs of 30 rounds on an otherwise idle 32-core host, with the three loads side by side on their own CPUs. Each figure is within ±2.4 to ±5.1 points.
 
-| Load | Rounds | Baseline, statements/s | Second exchange | And reads answered before the commit |
-|---|--:|--:|--:|--:|
-| Standard mix, 256 connections | 78 | 15,500 | −3.3% ±4.6 | +3.6% ±3.9 |
-| Standard mix, 64 connections | 38 | 6,900 | −7.0% ±8.4 | −2.2% ±6.8 |
-| INSERT, 8 connections | 27 | 770 | −1.5% ±9.7 | −1.4% ±11.0 |
+| Load | Baseline, statements/s | Second exchange | And reads answered before the commit |
+|---|--:|--:|--:|
+| Standard mix, 256 connections | 30,200 to 35,600 | −1.9%, −5.8%, −3.8% | +3.3%, +4.8%, +5.5% |
+| Standard mix, 64 connections | 21,300 to 26,200 | +0.1%, +0.7%, 0.0% | +1.4%, −1.4%, +0.4% |
+| INSERT, 8 connections | 3,000 to 3,500 | −4.9%, −6.4%, −5.9% | −5.1%, −6.6%, −4.7% |
 
-The target was a loss of at most 5%. These intervals neither confirm nor refute it. The escrow group's second exchange is not measured.
+The standard mix loses 3.8% ±2.5 on average, against a target of at most 5%. At a load average of 70, one more run gave −3.3% ±4.6 and +3.6% ±3.9. The escrow group's second exchange is not measured.
 
-A batch's reads precede its writes, so their results now arrive before the flush. Answering them then is the last column. Reads share a batch with writes only while a busy host paces its batches.
+A batch's reads precede its writes, so their results now arrive before the flush. Answering them then is the last column, and more than repays the second exchange. Reads share a batch with writes only while a busy host
+paces its batches, so only the first load gains. That variant exists only in the experiment so far; it needs the fault tests under load.
 
 ## The two commit protocols
 

@@ -32,7 +32,7 @@ Four defects still destroyed a row: an xmin above a listed ID, a raised xmax, a 
 ## Tests
 
 `CommitTimestampTest` reads whole shards and single buckets at timestamps up to 200 ms old, beside eight contending writers with savepoints and escrow, `VACUUM FREEZE`, four killed nodes, a join and two moves.
-It compares every row with the version that the WAL's timestamps give, and ends with `amcheck`. A run on PostgreSQL 15.18 checked 7,307 reads, all exact. It also passes on 16.14 and 18.6. All three have the older layout.
+It compares every row with the version that the WAL's timestamps give, and ends with `amcheck`. A run on PostgreSQL 15.18 checked 7,307 reads, all exact. It also passes on 16.14 and 18.6. All three have the older layout. The self-test chose that on 17.10 too, and the newer one on 15.20.
 
 | Outcome since the agents' last restarts | Reads |
 |---|--:|
