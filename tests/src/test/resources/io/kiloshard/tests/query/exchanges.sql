@@ -49,3 +49,4 @@ SELECT merchant_id, status, stddev(amount), var_pop(buyer_id) FROM orders GROUP 
 SELECT o.order_id, i.order_id FROM orders o LEFT JOIN items i ON i.quantity = o.merchant_id AND i.price IS NULL WHERE o.note IS NOT NULL OR o.score > 1;
 SELECT o.order_id FROM orders o JOIN items i ON i.quantity = o.merchant_id WHERE i.price > 2 AND i.price + i.product_id > 4 AND i.product_id < o.amount;
 SELECT i.quantity, l.order_id FROM items i, LATERAL (SELECT order_id FROM orders o WHERE o.merchant_id = i.quantity AND o.score > 0 ORDER BY created_at, order_id LIMIT 1) l WHERE i.product_id = 1;
+SELECT 3 IN (SELECT o.buyer_id FROM orders o JOIN items i ON i.quantity = o.merchant_id), cardinality(ARRAY(SELECT o.order_id FROM orders o JOIN items i ON i.quantity = o.merchant_id));

@@ -54,6 +54,7 @@ public final class JoinClauses {
     QueryBody.Select select = block.getSelect();
     if (select == null
         || select.isTableCommand()
+        || select.from().isEmpty()
         || Stream.of(Trait.CORRELATED, Trait.INDIVISIBLE, Trait.UNKNOWN_OUTPUTS)
             .anyMatch(block::hasTrait)
         || !block.getSources().stream().allMatch(JoinClauses::hasKnownColumns)
