@@ -127,6 +127,13 @@ final class ReadValidator {
 
   private boolean hasAbandonedCut;
   private Set<Integer> heldShardIds = Set.of();
+
+  /**
+   * Whether the cut can consist of snapshots on the shards that the transaction has not written.
+   * The transaction must not import them, so a later round opens its portals there outside it.
+   */
+  private boolean mayImportSnapshots;
+
   private @Nullable ShardStatement firstStatement;
   private @Nullable Object lastKey;
   private TableSet tables = TableSet.EMPTY;
@@ -233,7 +240,8 @@ final class ReadValidator {
     if (round.key.equals(UNVALIDATED_KEY)) {
       return null;
     }
-    round.staysInTransaction = round.transaction != null && call.rowLimit() != 0;
+    round.staysInTransaction =
+        round.transaction != null && call.rowLimit() != 0 && !mayImportSnapshots;
     boolean dependsOnTransaction = dependsOnTransaction(round, shardId, call.statement());
     needsTransaction |= dependsOnTransaction;
     if (anchoredReads != null && round.readsExport && dependsOnTransaction) {
@@ -521,6 +529,7 @@ final class ReadValidator {
     roundCount = 0;
     hasWrittenAfterRead = false;
     hasAbandonedCut = false;
+    mayImportSnapshots = false;
     hasScannedUnlockedRows = false;
   }
 
@@ -772,6 +781,7 @@ final class ReadValidator {
     // An expired brief hold is replaced by snapshots, which the client's transaction must not
     // import.
     boolean isBrief = current.briefHoldMillis() > 0 && !round.staysInTransaction;
+    mayImportSnapshots = !round.staysInTransaction && (isBrief || !current.writes());
     heldShardIds =
         shardIds.stream()
             .filter(

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.query;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,7 @@ import java.util.Properties;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -209,7 +211,25 @@ class ExchangeTest {
       for (int index = 0; index < 20; index++) {
         assertThat(Sql.queryRows(connection, sql)).containsExactly(List.of("200", "0", "0"));
       }
+      checkExchangeAfterOverflowInTransaction(connection);
       assertThat(load.getErrors()).isEmpty();
+    }
+  }
+
+  /** The unsharded table has no estimate, so the cut begins before the exchange is chosen. */
+  private void checkExchangeAfterOverflowInTransaction(Connection connection) throws SQLException {
+    Sql.executeSql(connection, "CREATE TABLE remainders (value bigint)");
+    Sql.executeSql(
+        connection,
+        IntStream.range(0, 400)
+            .mapToObj(value -> "(" + value + ")")
+            .collect(joining(", ", "INSERT INTO remainders VALUES ", "")));
+    String sql =
+        "SELECT count(*), sum(balance) FROM remainders JOIN accounts ON value = abs(account_id % 400)";
+    for (int index = 0; index < 10; index++) {
+      Sql.executeSql(connection, "BEGIN", "INSERT INTO remainders VALUES (-1)");
+      assertThat(Sql.queryRows(connection, sql)).containsExactly(List.of("200", "0"));
+      Sql.executeSql(connection, "ROLLBACK");
     }
   }
 
