@@ -84,6 +84,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [benchmark-method](benchmark-method.md) | Every answer is checked, and peers get their best configuration |
 | [ablation](ablation.md) | What each default gains by itself |
 | [release-performance](release-performance.md) | The first release's figures on one host |
+| [second-release-performance](second-release-performance.md) | The figures of 593509b0 on one host, with peers, scores and all variants |
 | [combined-reads](combined-reads.md) | A batch's executions of one query run as one statement |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
 | [batch-pacing](batch-pacing.md) | How long a statement may wait for a larger batch |

@@ -8,7 +8,7 @@ loops, agents, pipelined reads, shared commits) and no page cache or PostgreSQL 
 |---|---|--:|--:|---|
 | `73cb904` | The baseline | 3,243 | 20,619 | One, below |
 | `635fd07` | The first release | 47,672 to 64,399 | 73,254 to 85,851 | Three, alternating with the next row |
-| `241affa8` | The commit of [performance](../docs/performance.md) | 61,629 to 64,178 | 73,717 to 76,925 | Three |
+| `241affa8` | The commit of [the second release's figures](second-release-performance.md) | 61,629 to 64,178 | 73,717 to 76,925 | Three |
 
 `6d40c621`, before [combined reads](combined-reads.md), scored 49,075, 52,692 and 45,814 against 54,536, 65,058 and 55,393 for `635fd07`. Those runs had 4 million orders and 20 s of warm-up,
 and the newer build [warms up more slowly](jit-options.md#other-options-side-by-side). The two causes were not separated.
@@ -58,3 +58,26 @@ Closed-loop rates against 593509b0, as ratios of the medians of three alternatin
 | 4f7dbd8d | 0.75 | 0.86 |
 | 497909fb | 0.94 | 0.75 |
 | 66306f59 | 0.86 | 0.95 |
+
+## 060458c3 against 32eb72d9
+
+The two commits alternated three times, with the command and the host of [performance](../docs/performance.md#method). Operations per second; no run reported an error or a wrong answer.
+
+| Workload | 32eb72d9 | 060458c3 | Ratio of medians | PostgreSQL beside 32eb72d9 | PostgreSQL beside 060458c3 |
+|---|---|---|--:|---|---|
+| Standard | 63,734; 68,217; 70,429 | 73,876; 71,478; 64,838 | 1.05 | 85,863; 94,361; 74,232 | 88,893; 88,601; 86,193 |
+| `small-pool` | 28,253; 31,590; 33,272 | 35,477; 35,183; 29,967 | 1.11 | 91,619; 91,677; 23,939 | 80,082; 89,902; 48,457 |
+| `checkout` | 13,716; 16,355; 15,498 | 25,641; 21,598; 19,921 | 1.39 | 63,712; 61,956; 27,414 | 58,166; 62,795; 67,776 |
+| `hot-stock` | 12,936; 14,691; 13,960 | 14,814; 13,964; 13,967 | 1.00 | 59,240; 44,053; 44,598 | 49,842; 55,543; 57,642 |
+
+The physical host was oversubscribed in the third round. The virtual CPUs waited 261 s in the run of 32eb72d9 and 27 s in that of 060458c3, against under 2 s in each other run.
+**Only `checkout` gained beyond the noise:** the two commits' ranges overlap for the other workloads.
+
+| Medians, 32eb72d9 → 060458c3 | Ratio to PostgreSQL | p99, ms | Shards, CPU µs | Agent | Proxies |
+|---|---|---|---|---|---|
+| Standard | 0.79 → 0.81 | 58 → 48 | 82 → 81 | 50 → 38 | 43 → 43 |
+| `small-pool` | 0.34 → 0.44 | 18 → 15 | 196 → 196 | 112 → 77 | 56 → 58 |
+| `checkout` | 0.25 → 0.34 | 5,001 → 1,814 | 567 → 374 | 193 → 128 | 100 → 98 |
+| `hot-stock` | 0.31 → 0.25 | 23 → 23 | 390 → 398 | 245 → 201 | 131 → 138 |
+
+The ratio of `hot-stock` fell because PostgreSQL's median differed between the two series. An earlier series put 32eb72d9's standard mix at 0.93 of PostgreSQL, which reached only 75,379 ops/s there.

@@ -41,7 +41,7 @@ The shortest deadline costs the shards a quarter more CPU time. The rows for the
 
 At that rate a shard gets under two batchable statements in 15 ms, so waiting shares almost nothing.
 
-Without the hint and with 3 ms, the [score](../docs/performance.md) became 25,600 to 30,300. Each search failed at its next rate with a p99 of 28 to 49 ms.
+Without the hint and with 3 ms, the [score](second-release-performance.md) became 25,600 to 30,300. Each search failed at its next rate with a p99 of 28 to 49 ms.
 
 ## The tail at low rates
 

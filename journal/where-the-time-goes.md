@@ -32,7 +32,7 @@ The main job at full size, on the code of commit 0d72f64d: 64 shards and 300 pro
 
 - **Operations.** One closed loop of 110 s with 7,200 connections. Cold starts at second 0, and warm at second 50. A generator has finished when it has completed its equal share.
   The others kept running meanwhile, so the tail is that of a loaded cluster. Up to the 90%, the warm cluster served 338,000 ops/s.
-- **Their limit** is 251 µs of CPU time per operation, spread evenly over 830 cores: the 126 of [one PostgreSQL](../docs/performance.md#cpu-time), the 40 of its generator, and 85 for one request and one reply in this tunnel.
+- **Their limit** is 251 µs of CPU time per operation, spread evenly over 830 cores: the 126 of [one PostgreSQL](second-release-performance.md#cpu-time), the 40 of its generator, and 85 for one request and one reply in this tunnel.
   That is 3.3 million ops/s, or **ten times the measured rate**. Kiloshard used 626 µs: proxies 183, tunnel 145, agents 139, PostgreSQL 109, generators 47, others 3. At that cost, busy cores would give 1.3 million ops/s.
 - **The other limits.** Start: a proxy host's measured CPU time on its 7 cores. Load: the 348 measured CPU seconds on 830 cores. Growth: about 1.3 million rows, at 100,000 a second into each of 8 shards.
   The first two assume today's code, and so overstate the limit.
