@@ -13,6 +13,7 @@ import urllib.parse
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -90,7 +91,9 @@ class Cluster:
         return {agent_name, *(entry.split('"')[1] for entry in served)}
 
     def find_pids(self, node_names: set[str]) -> list[int]:
-        return [node["pid"] for node in self.status["nodes"] if node["name"] in node_names]
+        """Reads the pid files, since a switchover restarts a node. A node that is starting has none."""
+        texts = [(self.directory / "cluster" / ".run" / f"{name}.pid").read_text() for name in node_names]
+        return [int(text.split()[0]) for text in texts if text.strip()]
 
     def find_buckets(self, node_names: set[str]) -> list[int]:
         """Returns the buckets of the shards whose primary or synchronous standby is in node_names."""
@@ -99,6 +102,16 @@ class Cluster:
 
     def get_replica_roles(self) -> dict[str, tuple[str, list[str]]]:
         return {shard["name"]: (shard["primary"], shard["promotable_standbys"]) for shard in self.status["shards"]}
+
+    def list_role_changes(self, start_time: float) -> list[str]:
+        """Returns the controllers' decisions about slow machines and replicas, with the seconds since start_time."""
+        pattern = r"^(\S+) .*?((?:The machine of|Switching from|Elected|The commits of|The promotable) .*)$"
+        logs = "".join(path.read_text() for path in (self.directory / "cluster" / "logs").glob("controller-*.log"))
+        changes = [
+            (datetime.fromisoformat(timestamp.replace("Z", "+00:00")).timestamp() - start_time, text)
+            for timestamp, text in re.findall(pattern, logs, re.MULTILINE)
+        ]
+        return [f"{seconds:.1f} s: {text}" for seconds, text in sorted(changes) if seconds >= 0]
 
     def read_node_metrics(self, node: Json) -> Counter[str]:
         url = urllib.parse.urlparse(self.status["urls"][0])

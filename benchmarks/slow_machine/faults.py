@@ -8,12 +8,14 @@ import re
 import signal
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from threading import Event
 
 from slow_machine.cluster import Cluster, sleep_until
+
+PidFinder = Callable[[], list[int]]
 
 ROTATION_SECONDS = 10
 ROTATION_COUNT = 3
@@ -74,15 +76,15 @@ def send_signal(pids: Iterable[int], signal_number: int) -> None:
             os.kill(pid, signal_number)
 
 
-def run_duty_cycle(root_pids: list[int], cycle: DutyCycle, end_time: float, cancellation: Event) -> str:
-    """Stops and continues root_pids and their descendants until end_time. Returns the measured duty cycle."""
+def run_duty_cycle(find_root_pids: PidFinder, cycle: DutyCycle, end_time: float, cancellation: Event) -> str:
+    """Stops and continues the processes and their descendants until end_time. Returns the measured duty cycle."""
     start_time = time.time()
     stop_durations: list[float] = []
     pids: list[int] = []
     refresh_time = 0.0
     while time.time() < end_time and not cancellation.is_set():
         if time.time() >= refresh_time:
-            pids = [pid for root_pid in root_pids for pid in list_process_tree(root_pid)]
+            pids = [pid for root_pid in find_root_pids() for pid in list_process_tree(root_pid)]
             refresh_time = time.time() + 0.5
         stop_time = time.time()
         try:
@@ -105,7 +107,7 @@ def choose_rotating_agents(first_agent: str, agent_count: int) -> list[str]:
 
 
 def run_rotation(
-    pids_by_turn: list[list[int]], cycle: DutyCycle, start_time: float, end_time: float, cancellation: Event
+    pids_by_turn: list[PidFinder], cycle: DutyCycle, start_time: float, end_time: float, cancellation: Event
 ) -> str:
     """Runs cycle from start_time on each entry of pids_by_turn for ROTATION_SECONDS, and then starts again."""
     sleep_until(start_time)

@@ -66,6 +66,8 @@ def print_result(result: Result) -> None:
     rates = (f"{name} {before[name]:.1f} -> {during[name]:.1f}" for name in during)
     print("per second, baseline -> fault:", ", ".join(rates))
     print("main p99 ms by second, from the fault's start:", *(f"{second.p99_millis:.0f}" for second in result.timeline))
+    shares = (second.goodput / result.baseline["main/all"].goodput for second in result.timeline)
+    print("main goodput in % of the baseline, by second:", *(f"{100 * share:.0f}" for share in shares))
     print(f"recovery: {result.format_recovery()}")
     print(f"errors of all generators: {result.error_counts}; wrong answers: {result.wrong_answer_count}")
     for note in result.notes:

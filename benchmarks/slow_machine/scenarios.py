@@ -12,11 +12,12 @@ import time
 from collections import Counter
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from threading import Event
 
 from slow_machine.cluster import CPU_STATES, Cluster, Json, LAUNCHER, METRICS, sleep_until
 from slow_machine.faults import (
-    DEEP_CURSOR_SCRIPT, DUTY_CYCLES, REPEATABLE_READ_SCRIPT, ROTATION_COUNT, ROTATION_SECONDS, add_shard,
+    DEEP_CURSOR_SCRIPT, DUTY_CYCLES, REPEATABLE_READ_SCRIPT, ROTATION_COUNT, ROTATION_SECONDS, PidFinder, add_shard,
     choose_rotating_agents, run_duty_cycle, run_pgbench, run_rotation,
 )
 from slow_machine.generators import GENERATOR_THREAD_COUNT, Generator, Interval, merge_intervals, stop_process
@@ -39,7 +40,7 @@ COMPONENTS = {
     "overload": "a second generator raises the offered rate to twice the ceiling for 10 s",
     "shard-add": "`shard add`, in a window of at least 30 s",
     "cold-start": "`down` and `up`, then the full rate at once, in a window of at least 30 s",
-    "standbys": "a cluster with one standby per shard",
+    "standbys": "a cluster with one standby per shard, and a window of at least 30 s",
     "small-pool": "the main generator has no spare connections",
 }
 BACKLOG_COMPONENTS = {"overload", "shard-add", "cold-start", "small-pool", "tenth-speed"}
@@ -56,7 +57,7 @@ class Schedule:
 
 def create_schedule(components: set[str], options: argparse.Namespace) -> Schedule:
     fault_seconds = 10 if "overload" in components else options.fault_seconds
-    if components & {"shard-add", "cold-start"}:
+    if components & {"shard-add", "cold-start", "standbys"}:
         fault_seconds = max(30, fault_seconds)
     if "rotating-200" in components:
         fault_seconds = max(ROTATION_COUNT * ROTATION_SECONDS, fault_seconds)
@@ -169,7 +170,9 @@ class ScenarioRun:
         for cycle in (DUTY_CYCLES[name] for name in self.components & DUTY_CYCLES.keys()):
             start_time, end_time = time.time(), self.start_time + fault.stop
             if cycle.is_rotating:
-                machines = [cluster.find_pids(cluster.find_machine_nodes(agent)) for agent in self.slow_agents]
+                machines: list[PidFinder] = [
+                    partial(cluster.find_pids, cluster.find_machine_nodes(agent)) for agent in self.slow_agents
+                ]
                 # The two machines stop together for half of each stop.
                 for index, offset_seconds in enumerate((0, cycle.stopped_millis / 2000)):
                     tasks.append(executor.submit(
@@ -177,7 +180,8 @@ class ScenarioRun:
                     ))
             else:
                 names = {cluster.get_nodes("proxy")[-1]["name"]} if cycle.is_proxy else self.slow_nodes
-                tasks.append(executor.submit(run_duty_cycle, cluster.find_pids(names), cycle, end_time, cancellation))
+                find_pids = partial(cluster.find_pids, names)
+                tasks.append(executor.submit(run_duty_cycle, find_pids, cycle, end_time, cancellation))
         for name, script, rate in (
             ("repeatable-read", REPEATABLE_READ_SCRIPT, options.reader_rate),
             ("deep-cursors", DEEP_CURSOR_SCRIPT, options.cursor_rate),
@@ -221,6 +225,7 @@ class ScenarioRun:
             roles = cluster.get_replica_roles()
             changes = {name: roles[name] for name in roles if roles[name] != initial_roles.get(name)}
             notes.append(f"changed primaries or promotable standbys: {changes or 'none'}")
+        notes += cluster.list_role_changes(self.start_time + schedule.fault.start)
         fault = summarize_window(self.generators, schedule.fault)
         for name in self.components & self.generators.keys():
             seconds = range(len(schedule.fault))  # These generators start with the fault window.

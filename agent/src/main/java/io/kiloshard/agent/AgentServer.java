@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.health.MachineReporter;
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -123,6 +124,7 @@ public final class AgentServer implements AutoCloseable {
     IndexBuildSweeper.install(context);
     IndexFeed.install(context);
     closeActions.add(CapacityProbe.install(context)::interrupt);
+    closeActions.add(MachineReporter.install(context));
     OldTransactionReporter.install(context);
     ArchiveService.install(context);
 

@@ -1,5 +1,6 @@
 package io.kiloshard.controller;
 
+import io.kiloshard.controller.health.MachineMonitor;
 import io.kiloshard.controller.admin.AdminService;
 import io.kiloshard.controller.backup.BackupService;
 import io.kiloshard.controller.backup.RestoredState;
@@ -52,6 +53,7 @@ public final class ControllerServer implements AutoCloseable {
   private final MetadataStore store;
   private final ControlClient client;
   private final ClusterState state;
+  private final MachineMonitor machines;
   private final ReplicationManager replication;
   private final LoadMonitor loadMonitor;
   private final Thread loadSampler;
@@ -77,7 +79,8 @@ public final class ControllerServer implements AutoCloseable {
             "routing-table.json",
             RoutingTable.class,
             (saved, stored) -> saved.nextShardId() > stored.nextShardId() ? saved : stored);
-    replication = new ReplicationManager(config, store, client);
+    machines = new MachineMonitor(config, state, client);
+    replication = new ReplicationManager(config, store, client, machines::getHealth);
     backups =
         new BackupService(config, configFile, nodeName, store, state, new AgentClient(client));
     recordSaver =
@@ -146,6 +149,7 @@ public final class ControllerServer implements AutoCloseable {
     List<Thread> threads =
         List.of(
             Thread.ofVirtual().name("replication").start(replication::runAsLeader),
+            Thread.ofVirtual().name("machine-monitor").start(machines::runAsLeader),
             Thread.ofVirtual().name("backup").start(backups::runAsLeader),
             startJob("shard-creation", ROUND_INTERVAL, lifecycle::createShards),
             startJob("shard-removal", REMOVAL_INTERVAL, lifecycle::removeDrainedShards),

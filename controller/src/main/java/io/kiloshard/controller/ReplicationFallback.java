@@ -1,5 +1,6 @@
 package io.kiloshard.controller;
 
+import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.controller.replication.ReplicationManager;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -51,7 +52,7 @@ public final class ReplicationFallback {
       }
       LOG.info("No controller runs, so this agent manages the standbys");
       if (replication == null) {
-        replication = new ReplicationManager(config, store, client);
+        replication = new ReplicationManager(config, store, client, _ -> ShardHealth.UNKNOWN);
       }
       Thread thread = Thread.ofVirtual().name("replication").start(replication::runAsLeader);
       try {

@@ -1,5 +1,9 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.health.MachineReport.ShardQueue;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.concurrent.ExecutionException;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendPool;
@@ -19,6 +23,8 @@ public final class AgentLoad {
   /** A statement is late if it has taken longer than {@code move_target_latency_millis}. */
   public record StatementCounts(long totalCount, long lateCount) {}
 
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private AgentLoad() {}
 
   public static StatementCounts countStatements(AgentContext agent) {
@@ -35,6 +41,18 @@ public final class AgentLoad {
             .collect(
                 Collectors.toMap(
                     shard -> shard.runtime().getShardId(), shard -> shard.metrics().getLoad())));
+  }
+
+  /** Blocks until the event loops have counted the overdue requests of their shards. */
+  public static Map<Integer, ShardQueue> reportQueues(AgentContext agent)
+      throws InterruptedException, ExecutionException {
+    long cutoffNanos = Environment.getNanos() - OVERDUE_NANOS;
+    Map<Integer, ShardQueue> queues = new HashMap<>();
+    for (ShardResources shard : listResources(agent)) {
+      int overdueCount = shard.runtime().getEventLoop().submit(() -> shard.requests().findRequests(request -> request.receivedNanos - cutoffNanos < 0).size()).get();
+      queues.put(shard.runtime().getShardId(), new ShardQueue(shard.metrics().getStatementCount(), (long) shard.metrics().rejectedStatements.count(), overdueCount));
+    }
+    return queues;
   }
 
   /**

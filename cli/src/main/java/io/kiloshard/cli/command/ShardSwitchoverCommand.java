@@ -71,12 +71,20 @@ final class ShardSwitchoverCommand implements Callable<Integer> {
               ClusterStatus.Shard shard = status.getShard(before.name());
               return shard.term() > before.term()
                   && (force || shard.serving())
-                  && shard.promotableStandbys().size() >= expectedCount;
+                  && shard.promotableStandbys().size() >= Math.min(expectedCount, countFastStandbys(status, shard));
             })
         .orElseThrow(
             () ->
                 new IOException(
                     before.name()
                         + " has not recovered from the switchover; see 'kiloshard status'"));
+  }
+
+  /** A standby on a slow machine may be left out for as long as that stays slow. */
+  private static long countFastStandbys(ClusterStatus status, ClusterStatus.Shard shard) {
+    return shard.nodes().stream()
+        .filter(node -> !node.equals(shard.primary()))
+        .filter(node -> status.slowMachines().stream().noneMatch(slow -> slow.nodes().contains(node)))
+        .count();
   }
 }

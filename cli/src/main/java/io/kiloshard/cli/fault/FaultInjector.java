@@ -1,5 +1,6 @@
 package io.kiloshard.cli.fault;
 
+import java.util.Objects;
 import io.kiloshard.bench.verify.FaultSource;
 import io.kiloshard.bench.verify.VerificationReport;
 import io.kiloshard.cli.local.LocalCluster;
@@ -38,6 +39,9 @@ public final class FaultInjector implements FaultSource {
   private static final int CONCURRENT_FAULT_COUNT = 2;
   private static final int CONCURRENT_MOVE_COUNT = 2;
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(4);
+
+  /** Most such faults must outlast their detection.  */
+  private static final Duration MIN_SLOW_DURATION = Duration.ofSeconds(3);
 
   private final Path configFile;
   private final Set<FaultKind> kinds;
@@ -188,9 +192,11 @@ public final class FaultInjector implements FaultSource {
     NodeConfig node =
         drawElement(nodes.stream().filter(candidate -> candidate.role() == role).toList(), random);
     // Log-uniform from 0.2 s to 15 s, so that faults end both before and after each timeout.
-    Duration duration = Duration.ofMillis((long) (200 * Math.pow(75, random.nextDouble())));
+    Duration duration = Duration.ofMillis((long) (200 * Math.pow(75, random.nextDouble())))
+        .plus(kind == FaultKind.SLOW ? MIN_SLOW_DURATION : Duration.ZERO);
     var direction = drawElement(List.of(NetworkPartition.Direction.values()), random);
-    if (!reserveNode(node, kind)) {
+    List<NodeConfig> targets = kind == FaultKind.SLOW ? listMachineNodes(node, nodes) : List.of(node);
+    if (!reserveNodes(targets, kind)) {
       return false;
     }
     boolean isClusterWide = kind == FaultKind.CLUSTER_RESTART;
@@ -210,6 +216,7 @@ public final class FaultInjector implements FaultSource {
         case KILL -> faults.killNodes(List.of(node), duration);
         case STOP -> faults.stopNode(node, duration);
         case PAUSE -> faults.pauseNode(node, duration);
+        case SLOW -> faults.slowNodes(targets, duration);
         case CLOCK -> faults.disturbClock(node, duration, random);
         case PARTITION -> NetworkPartition.isolateNode(cluster, node, direction, duration);
         case FULL_DISK -> faults.failFileWrites(node, duration);
@@ -218,21 +225,34 @@ public final class FaultInjector implements FaultSource {
         case MOVE, RESIZE, SWITCHOVER ->
             throw new IllegalArgumentException(kind + " is not a node fault");
       }
-      faults.waitUntilReady(isClusterWide ? nodes : List.of(node));
+      faults.waitUntilReady(isClusterWide ? nodes : targets);
       log.accept("recovered from " + description);
       report.addFault(isClusterWide ? kind.toString() : kind + " " + role);
       return true;
     } finally {
       faultPermits.release(permitCount);
-      faultyNodes.remove(node);
+      targets.forEach(faultyNodes::remove);
     }
+  }
+
+  private static List<NodeConfig> listMachineNodes(NodeConfig node, List<NodeConfig> nodes) {
+    String name = Objects.requireNonNullElse(node.agent(), node.name());
+    return nodes.stream().filter(other -> name.equals(other.name()) || name.equals(other.agent())).toList();
+  }
+
+  private synchronized boolean reserveNodes(List<NodeConfig> nodes, FaultKind kind) {
+    if (nodes.stream().anyMatch(node -> hasConflict(node, kind))) {
+      return false;
+    }
+    nodes.forEach(node -> faultyNodes.put(node, kind));
+    return true;
   }
 
   /**
    * A lost disk of a shard node overlaps with no other fault of the same shard, and one counter
    * freezes at a time.
    */
-  private synchronized boolean reserveNode(NodeConfig node, FaultKind kind) {
+  private boolean hasConflict(NodeConfig node, FaultKind kind) {
     boolean conflicts =
         faultyNodes.entrySet().stream()
             .anyMatch(
@@ -240,7 +260,7 @@ public final class FaultInjector implements FaultSource {
                     other.getKey().getShardName().equals(node.getShardName())
                         && (kind.losesDisk() || other.getValue().losesDisk()));
     conflicts |= kind == FaultKind.CLOCK && faultyNodes.containsValue(kind);
-    return !conflicts && faultyNodes.putIfAbsent(node, kind) == null;
+    return conflicts || faultyNodes.containsKey(node);
   }
 
   private void replaceDisk(NodeFaults faults, NodeConfig node, FaultKind kind, Duration duration)

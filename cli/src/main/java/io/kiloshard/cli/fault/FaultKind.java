@@ -32,7 +32,12 @@ public enum FaultKind {
   /** A shard is added in one round, and a random shard is removed in the next. */
   RESIZE,
   /** Random shards with a standby change their primary. */
-  SWITCHOVER;
+  SWITCHOVER,
+  /**
+   * A node runs for about a tenth of the time, through SIGSTOP and SIGCONT. An agent and the shard
+   * nodes that it serves do so together.
+   */
+  SLOW;
 
   boolean isTopologyChange() {
     return this == MOVE || this == RESIZE || this == SWITCHOVER;

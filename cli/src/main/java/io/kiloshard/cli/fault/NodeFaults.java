@@ -62,6 +62,13 @@ final class NodeFaults {
     }
   }
 
+  void slowNodes(List<NodeConfig> nodes, Duration duration) throws InterruptedException {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    Signals.throttleProcesses(
+        () -> nodes.stream().flatMap(node -> listPids(cluster, node).stream()).toList(),
+        () -> System.nanoTime() - endNanos >= 0);
+  }
+
   /**
    * Restarts {@code node} with a counter of its own if it has none, and then freezes it. An ID
    * server is only paused unless the cluster has enough of them to tolerate that.

@@ -1,5 +1,8 @@
 package io.kiloshard.cli.node;
 
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -8,6 +11,9 @@ import java.util.List;
 
 /** Sends the POSIX signals that {@link ProcessHandle} cannot. */
 public final class Signals {
+  private static final Duration THROTTLE_STOP_DURATION = Duration.ofMillis(100);
+  private static final Duration THROTTLE_RUN_DURATION = Duration.ofMillis(10);
+
   private Signals() {}
 
   /** Sends {@code signal}, such as "INT", ignoring processes that have exited. */
@@ -27,6 +33,25 @@ public final class Signals {
   /** Sends {@code signal} to process {@code pid} and then to its descendants. */
   public static void signalProcessTree(String signal, long pid) {
     sendSignal(signal, listProcessTree(pid));
+  }
+
+  /**
+   * Stops the processes of {@code pidSource} for about 100 ms of every 110, until {@code isDone}.
+   */
+  public static void throttleProcesses(Supplier<List<Long>> pidSource, BooleanSupplier isDone)
+      throws InterruptedException {
+    List<Long> pids = pidSource.get();
+    while (!isDone.getAsBoolean()) {
+      List<Long> stoppedPids = pids;
+      sendSignal("STOP", stoppedPids);
+      try {
+        pids = pidSource.get();
+        Thread.sleep(THROTTLE_STOP_DURATION);
+      } finally {
+        sendSignal("CONT", stoppedPids);
+      }
+      Thread.sleep(THROTTLE_RUN_DURATION);
+    }
   }
 
   /** Returns {@code pid}, followed by the pids of its descendants. */

@@ -72,6 +72,16 @@ final class NodeSession implements AutoCloseable {
                         ORDER BY epoch DESC LIMIT 1), 0)
       """;
 
+  /** Omits the agent's heartbeats, which wait for a slow standby even on an idle shard. */
+  private static final String COUNT_BACKENDS =
+      """
+      SELECT count(*) FILTER (WHERE wait_event = 'SyncRep'),
+             count(*) FILTER (WHERE coalesce(wait_event_type, 'CPU') IN ('CPU', 'IO', 'LWLock'))
+        FROM pg_stat_activity
+       WHERE backend_type = 'client backend' AND state = 'active' AND pid <> pg_backend_pid()
+         AND strpos(query, 'kiloshard.lease') = 0
+      """;
+
   private final long sessionId = LAST_SESSION_ID.incrementAndGet();
   private final Connection connection;
   private final long systemId;
@@ -161,6 +171,16 @@ final class NodeSession implements AutoCloseable {
   long readLastWriter() {
     try {
       return queryLong(SELECT_LAST_WRITER);
+    } catch (SQLException e) {
+      throw closeAfterFailure(e);
+    }
+  }
+
+  SlowStandbyPolicy.BackendCounts countBackends() {
+    try (var statement = connection.createStatement();
+        ResultSet row = statement.executeQuery(COUNT_BACKENDS)) {
+      row.next();
+      return new SlowStandbyPolicy.BackendCounts(row.getInt(1), row.getInt(2));
     } catch (SQLException e) {
       throw closeAfterFailure(e);
     }

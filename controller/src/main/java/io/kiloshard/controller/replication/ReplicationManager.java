@@ -1,5 +1,7 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.controller.health.ShardHealth;
+import java.util.function.IntFunction;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
@@ -29,10 +31,13 @@ public final class ReplicationManager {
   private final ClusterConfig config;
   private final MetadataStore store;
   private final ControlClient client;
+  private final IntFunction<ShardHealth> healthSource;
   private final Map<Integer, ShardWorker> workers = new ConcurrentHashMap<>();
   private volatile @Nullable RoutingTable routingTable;
 
-  public ReplicationManager(ClusterConfig config, MetadataStore store, ControlClient client) {
+  /** {@code healthSource} gets a shard ID. */
+  public ReplicationManager(ClusterConfig config, MetadataStore store, ControlClient client, IntFunction<ShardHealth> healthSource) {
+    this.healthSource = healthSource;
     this.config = config;
     this.store = store;
     this.client = client;
@@ -133,6 +138,7 @@ public final class ReplicationManager {
 
     private synchronized void runRound() throws InterruptedException {
       replicas.updateRoutingTable(Objects.requireNonNull(routingTable));
+      replicator.setHealth(healthSource.apply(shard.id()));
       replicator.runRound();
       while (replicator.isPromoting()) {
         Thread.sleep(PROMOTION_ROUND_INTERVAL);

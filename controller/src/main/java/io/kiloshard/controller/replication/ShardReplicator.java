@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -34,6 +35,8 @@ final class ShardReplicator {
 
   private final ReplicaSet replicas;
   private final long timeoutMillis;
+  private final SlowPrimaryPolicy slowPrimaryPolicy = new SlowPrimaryPolicy();
+  private ShardHealth health = ShardHealth.UNKNOWN;
   private Map<String, Long> claimedSessionIds = Map.of();
   private @Nullable ClaimedState claim;
   private @Nullable StandbyManager standbys;
@@ -47,6 +50,10 @@ final class ShardReplicator {
     this.timeoutMillis = timeoutMillis;
     this.primarySeenMillis = replicas.getMonotonicMillis();
     this.waitReportMillis = primarySeenMillis;
+  }
+
+  void setHealth(ShardHealth health) {
+    this.health = health;
   }
 
   /** Probes the nodes and takes the next step toward a primary with promotable standbys. */
@@ -81,7 +88,14 @@ final class ShardReplicator {
           new StandbyManager(
               replicas, current, timeoutMillis, findFenceStartMillis(state, primary));
     }
-    standbys.runRound(primary, statuses);
+    standbys.runRound(primary, statuses, health);
+    slowPrimaryPolicy
+        .chooseSuccessor(replicas.getMonotonicMillis(), current.getState(), health)
+        .ifPresent(
+            successor -> {
+              LOG.warn("Switching from {}, whose machine is slow, to {}", state.primary(), successor);
+              startSwitchover(state.term(), successor, /* isRestart= */ false);
+            });
   }
 
   /** Whether this controller has elected a primary whose fence it has yet to lift. */

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.RestartRequest.Repair;
 import java.util.HashMap;
@@ -46,6 +47,7 @@ final class StandbyManager {
   private final Map<String, Join> joins = new TreeMap<>();
   private final Set<String> rewoundNames = new HashSet<>();
   private final Set<Long> refusedIncarnations = new HashSet<>();
+  private final SlowStandbyPolicy slowStandbyPolicy = new SlowStandbyPolicy();
   private long replayedLsn;
   private boolean hasReleasedWal;
   private boolean isFenced;
@@ -80,14 +82,14 @@ final class StandbyManager {
     return isFenced;
   }
 
-  void runRound(NodeStatus primary, Map<String, NodeStatus> statuses) {
+  void runRound(NodeStatus primary, Map<String, NodeStatus> statuses, ShardHealth health) {
     isFenced =
         primary.requiredStandbys().contains(Replication.FENCE_STANDBY)
             && replicas.getMonotonicMillis() - fenceStartMillis < FENCE_MILLIS;
     if (isFenced) {
       return;
     }
-    updatePromotable(primary, statuses);
+    updatePromotable(primary, statuses, health);
     Map<String, String> required = new TreeMap<>();
     claim
         .getState()
@@ -139,10 +141,10 @@ final class StandbyManager {
     }
     replayProgress.keySet().retainAll(lagging.keySet());
     replicas.retainWal(primaryName);
-    lagging.forEach((name, standby) -> attachStandby(name, standby, primary));
+    lagging.forEach((name, standby) -> attachStandby(name, standby, primary, health));
   }
 
-  private void updatePromotable(NodeStatus primary, Map<String, NodeStatus> statuses) {
+  private void updatePromotable(NodeStatus primary, Map<String, NodeStatus> statuses, ShardHealth health) {
     Map<String, Long> promotable = new TreeMap<>(claim.getState().promotable());
     promotable
         .entrySet()
@@ -150,6 +152,7 @@ final class StandbyManager {
     joins
         .entrySet()
         .removeIf(node -> hasFailed(node.getKey(), node.getValue().incarnation, primary, statuses));
+    releaseSlowStandbys(promotable, statuses.keySet(), health);
     statuses.forEach(
         (name, standby) -> {
           Join join = joins.get(name);
@@ -173,6 +176,18 @@ final class StandbyManager {
           claim.getState().withPromotable(primary.incarnation(), promotable, replayedLsn));
       joins.keySet().removeAll(promotable.keySet());
       LOG.info("The promotable standbys of {} are {}", primaryName, promotable.keySet());
+    }
+  }
+
+  private void releaseSlowStandbys(Map<String, Long> promotable, Set<String> answeringNames, ShardHealth health) {
+    Set<String> answeringPromotable = new TreeSet<>(promotable.keySet());
+    answeringPromotable.retainAll(answeringNames);
+    for (String name :
+        slowStandbyPolicy.findReleased(replicas.getMonotonicMillis(), health, answeringPromotable, joins.keySet(), () -> replicas.countBackends(primaryName))) {
+      LOG.warn("The commits of {} stop waiting for {}, whose machine is slow", primaryName, name);
+      promotable.remove(name);
+      joins.remove(name);
+      flushProgress.remove(name);
     }
   }
 
@@ -208,7 +223,7 @@ final class StandbyManager {
     return flushLsn == 0 ? DISCONNECT_MILLIS : timeoutMillis * SLOW_TIMEOUT_FACTOR;
   }
 
-  private void attachStandby(String name, NodeStatus standby, NodeStatus primary) {
+  private void attachStandby(String name, NodeStatus standby, NodeStatus primary, ShardHealth health) {
     Progress previous = replayProgress.remove(name);
     long nowMillis = replicas.getMonotonicMillis();
     String applicationName = Replication.getApplicationName(name, standby.incarnation());
@@ -232,7 +247,10 @@ final class StandbyManager {
           // A WAL receiver that is between two timelines keeps its name across a reload.
           replicas.reclaimSlot(name, applicationName, primaryName);
         } else if (flushLsn >= previous.primaryLsn()) {
-          joins.put(name, new Join(standby.incarnation()));
+          boolean hasOtherStandby = !claim.getState().promotable().isEmpty() || !joins.isEmpty();
+          if (slowStandbyPolicy.mayJoin(name, health, hasOtherStandby)) {
+            joins.put(name, new Join(standby.incarnation()));
+          }
           rewoundNames.remove(name);
         }
       }

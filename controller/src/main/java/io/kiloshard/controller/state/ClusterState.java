@@ -1,5 +1,7 @@
 package io.kiloshard.controller.state;
 
+import java.util.function.Consumer;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -23,12 +25,14 @@ public final class ClusterState {
   private volatile @Nullable RoutingTable cachedTable;
   private volatile MovePlan cachedPlan = MovePlan.EMPTY;
   private volatile JobErrors cachedJobErrors = JobErrors.EMPTY;
+  private volatile SlowMachines cachedSlowMachines = SlowMachines.NONE;
 
   public ClusterState(MetadataStore store) {
     this.store = store;
     store.watchRoutingTable(table -> cachedTable = table);
     store.watchRecord(PLAN_PATH, MovePlan.class, plan -> cachedPlan = plan);
     store.watchRecord(JOB_ERRORS_PATH, JobErrors.class, errors -> cachedJobErrors = errors);
+    store.watchRecord(SlowMachines.PATH, SlowMachines.class, slow -> cachedSlowMachines = slow);
   }
 
   /** Returns whether every shard that owns buckets has been initialized. */
@@ -82,6 +86,21 @@ public final class ClusterState {
     if (isConnected() && !Objects.equals(message, getCachedJobErrors().get(jobName))) {
       store.updateRecord(
           JOB_ERRORS_PATH, JobErrors.class, errors -> errors.withMessage(jobName, message));
+    }
+  }
+
+  public SlowMachines getCachedSlowMachines() {
+    return cachedSlowMachines;
+  }
+
+  /** {@code listener} must not block. */
+  public void watchSlowMachines(Consumer<SlowMachines> listener) {
+    store.watchRecord(SlowMachines.PATH, SlowMachines.class, listener);
+  }
+
+  public void storeSlowMachines(SlowMachines machines) {
+    if (isConnected() && !machines.equals(cachedSlowMachines) && !store.createRecord(SlowMachines.PATH, machines)) {
+      store.updateRecord(SlowMachines.PATH, SlowMachines.class, _ -> machines);
     }
   }
 

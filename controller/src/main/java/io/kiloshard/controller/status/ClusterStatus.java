@@ -22,7 +22,8 @@ public record ClusterStatus(
     List<Move> moves,
     Map<String, String> jobErrors,
     List<Transaction> unresolvedTransactions,
-    List<OldTransaction> oldTransactions) {
+    List<OldTransaction> oldTransactions,
+    List<SlowMachine> slowMachines) {
   public static final String METHOD = "controller.get_status";
 
   /**
@@ -63,6 +64,15 @@ public record ClusterStatus(
       @Nullable Long freeBytes,
       int xidAge,
       int multixactAge) {}
+
+  /**
+   * A machine that has stayed slower than its peers.
+   *
+   * @param nodes the shard nodes that its agent serves
+   * @param reason "paused", "cpu", "disk" or "network"
+   * @param detail the measurements that led to the verdict
+   */
+  public record SlowMachine(String agent, List<String> nodes, String reason, String detail) {}
 
   /** One running attempt to move buckets. */
   public record Move(

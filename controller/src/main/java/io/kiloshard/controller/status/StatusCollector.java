@@ -64,7 +64,24 @@ public final class StatusCollector {
         describeMoves(table, reports),
         state.getCachedJobErrors(),
         listTransactions(table),
-        listOldTransactions(table));
+        listOldTransactions(table), listSlowMachines(table));
+  }
+
+  private List<ClusterStatus.SlowMachine> listSlowMachines(RoutingTable table) {
+    return state.getCachedSlowMachines().reasonsByAgent().entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .map(
+            machine ->
+                new ClusterStatus.SlowMachine(
+                    machine.getKey(),
+                    table.shards().stream()
+                        .flatMap(shard -> shard.nodes().stream())
+                        .filter(node -> node.agentName().equals(machine.getKey()))
+                        .map(ShardNode::name)
+                        .toList(),
+                    machine.getValue().slowness().toString(),
+                    machine.getValue().formatMessage()))
+        .toList();
   }
 
   private ClusterStatus.Shard describeShard(

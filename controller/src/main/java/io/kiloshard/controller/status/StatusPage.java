@@ -2,6 +2,10 @@ package io.kiloshard.controller.status;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.kiloshard.core.health.SlowMachines;
+import java.util.List;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.core.json.Json;
@@ -33,6 +37,14 @@ public final class StatusPage {
     Gauge.builder(
             "kiloshard.moves.pending.buckets", () -> state.getCachedPlan().targetsByBucket().size())
         .register(server.getRegistry());
+    MultiGauge slowMachines = MultiGauge.builder("kiloshard.slow.machine").register(server.getRegistry());
+    state.watchSlowMachines(machines -> slowMachines.register(createRows(machines)));
+  }
+
+  private static List<MultiGauge.Row<?>> createRows(SlowMachines machines) {
+    return machines.reasonsByAgent().entrySet().stream()
+        .<MultiGauge.Row<?>>map(machine -> MultiGauge.Row.of(Tags.of("agent", machine.getKey(), "reason", machine.getValue().slowness().toString()), 1))
+        .toList();
   }
 
   private static String formatJson(Object value) {

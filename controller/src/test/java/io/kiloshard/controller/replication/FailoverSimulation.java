@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
@@ -41,12 +42,15 @@ final class FailoverSimulation {
   long metadataGeneration;
   ShardInfo publishedShard = ShardInfo.createInitial(0, "replica-0", "identity", List.of());
   int removalCount;
+  ShardHealth health = ShardHealth.UNKNOWN;
+  SlowStandbyPolicy.BackendCounts backendCounts = new SlowStandbyPolicy.BackendCounts(1, 0);
 
   final List<SimulatedController> controllers = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
   private final SplittableRandom random;
   private boolean removesStandbys;
   private boolean losesMetadata;
+  private boolean hasSlowMachines;
   private boolean faultsEnabled;
   private int lastRecord;
   private int acknowledgedRecord;
@@ -69,6 +73,18 @@ final class FailoverSimulation {
   /** Adds a forced start of the metadata with an old record to the faults of each round. */
   void enableMetadataLoss() {
     losesMetadata = true;
+  }
+
+  /** Adds arbitrary verdicts about the machines and the backlog to the faults. */
+  void enableSlowMachines() {
+    hasSlowMachines = true;
+  }
+
+  /** Reports the machines of {@code slowNames} as slow, and all others as healthy. */
+  void setSlowNodes(Set<String> slowNames, boolean isBacklogged, double statementsPerSecond) {
+    var healthyNames = new HashSet<>(nodes.keySet());
+    healthyNames.removeAll(slowNames);
+    health = new ShardHealth(slowNames, healthyNames, isBacklogged, statementsPerSecond);
   }
 
   List<String> findViolations() {
@@ -192,6 +208,10 @@ final class FailoverSimulation {
 
   private void injectFault(SimulatedNode node, int controllerIndex) {
     SimulatedController controller = controllers.get(controllerIndex);
+    if (hasSlowMachines && random.nextBoolean()) {
+      setSlowNodes(Set.copyOf(List.of(node.name, chooseNode().name)), random.nextBoolean(), 1000);
+      return;
+    }
     switch (random.nextInt(10)) {
       case 0 -> node.running = false;
       case 1 -> node.restartServer();
@@ -223,6 +243,7 @@ final class FailoverSimulation {
   }
 
   private void recoverShard() {
+    health = ShardHealth.UNKNOWN;
     healFaults();
     for (int round = 0; round < 100; round++, nowMillis += 250) {
       controllers.getFirst().runRound();

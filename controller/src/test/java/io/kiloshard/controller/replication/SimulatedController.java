@@ -39,6 +39,7 @@ final class SimulatedController implements ReplicaSet {
   }
 
   void runRound() {
+    replicator.setHealth(simulation.health);
     runExclusively(replicator::runRound);
   }
 
@@ -148,6 +149,12 @@ final class SimulatedController implements ReplicaSet {
       }
     }
     return statuses;
+  }
+
+  @Override
+  public SlowStandbyPolicy.BackendCounts countBackends(String primary) {
+    useSession(primary);
+    return simulation.backendCounts;
   }
 
   @Override

@@ -56,6 +56,8 @@ public enum Setting {
   FAILOVER_TIMEOUT_MILLIS(750, 500, 600_000),
   /** The share of busy sessions above which a statement fails instead of waiting for a failover. */
   FAILOVER_WAIT_PERCENT(50, 0, 100),
+  /** Whether shards leave the primaries and standbys on machines that stay slow. */
+  LEAVE_SLOW_MACHINES(true),
 
   // Agents
 

@@ -1,0 +1,102 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.controller.health.ShardHealth;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * Decides for which standbys on slow machines the commits of one primary wait. Does no I/O of its
+ * own, and is not thread-safe. See journal/slow-primary.md.
+ */
+final class SlowStandbyPolicy {
+  /** The backlog of one pause ends within this time. */
+  private static final long BACKLOG_MILLIS = 2000;
+
+  private static final long LIGHT_LOAD_MILLIS = 30_000;
+
+  /**
+   * One sample of a primary's client backends. Those that are idle or wait for a lock are omitted.
+   *
+   * @param waitingCount those whose commit waits for a standby
+   * @param workingCount those that compute or wait for the disk
+   */
+  record BackendCounts(int waitingCount, int workingCount) {}
+
+  private record BacklogSample(long millis, BackendCounts counts) {}
+
+  private final Deque<BacklogSample> backlogSamples = new ArrayDeque<>();
+
+  /** Whether the last standby was released, and the load has not fallen since. */
+  private boolean isLoadTooHigh;
+
+  private double releaseStatementsPerSecond;
+  private long highLoadMillis;
+
+  /**
+   * Returns the standbys for which commits must stop waiting.
+   *
+   * @param promotable the promotable standbys that answer
+   * @param joining the other standbys for which commits wait
+   * @param backendSampler is called only while the last standby is slow and the shard backlogged
+   */
+  Set<String> findReleased(
+      long nowMillis,
+      ShardHealth health,
+      Set<String> promotable,
+      Set<String> joining,
+      Supplier<BackendCounts> backendSampler) {
+    updateLoad(nowMillis, health);
+    TreeSet<String> slow = new TreeSet<>(promotable);
+    slow.addAll(joining);
+    slow.retainAll(health.slowNodes());
+    if (slow.isEmpty() || !slow.containsAll(promotable)) {
+      backlogSamples.clear();
+      return slow;
+    }
+    if (isCauseOfBacklog(nowMillis, health, backendSampler)) {
+      isLoadTooHigh = true;
+      releaseStatementsPerSecond = health.statementsPerSecond();
+      highLoadMillis = nowMillis;
+      backlogSamples.clear();
+    } else {
+      slow.remove(slow.stream().filter(promotable::contains).findFirst().orElse(slow.first()));
+    }
+    return slow;
+  }
+
+  /** Returns whether commits may begin to wait for {@code standby}. */
+  boolean mayJoin(String standby, ShardHealth health, boolean hasOtherStandby) {
+    return !health.slowNodes().contains(standby) || !(hasOtherStandby || isLoadTooHigh);
+  }
+
+  private void updateLoad(long nowMillis, ShardHealth health) {
+    if (health.statementsPerSecond() >= releaseStatementsPerSecond / 2) {
+      highLoadMillis = nowMillis;
+    }
+    if (health.slowNodes().isEmpty() || nowMillis - highLoadMillis >= LIGHT_LOAD_MILLIS) {
+      isLoadTooHigh = false;
+    }
+  }
+
+  private boolean isCauseOfBacklog(
+      long nowMillis, ShardHealth health, Supplier<BackendCounts> backendSampler) {
+    if (!health.isBacklogged()) {
+      backlogSamples.clear();
+      return false;
+    }
+    backlogSamples.add(new BacklogSample(nowMillis, backendSampler.get()));
+    if (nowMillis - backlogSamples.getFirst().millis() < BACKLOG_MILLIS) {
+      return false;
+    }
+    backlogSamples.removeFirst();
+    long waitingSampleCount =
+        backlogSamples.stream()
+            .map(BacklogSample::counts)
+            .filter(counts -> counts.waitingCount() > counts.workingCount())
+            .count();
+    return 2 * waitingSampleCount > backlogSamples.size();
+  }
+}
