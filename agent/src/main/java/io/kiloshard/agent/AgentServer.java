@@ -1,9 +1,9 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.health.MachineReporter;
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
+import io.kiloshard.agent.health.MachineReporter;
 import io.kiloshard.agent.index.IndexFeed;
 import io.kiloshard.agent.move.IndexBuildSweeper;
 import io.kiloshard.agent.move.ShardMoves;

@@ -1,9 +1,9 @@
 package io.kiloshard.controller;
 
-import io.kiloshard.controller.health.MachineMonitor;
 import io.kiloshard.controller.admin.AdminService;
 import io.kiloshard.controller.backup.BackupService;
 import io.kiloshard.controller.backup.RestoredState;
+import io.kiloshard.controller.health.MachineMonitor;
 import io.kiloshard.controller.move.MoveScheduler;
 import io.kiloshard.controller.placement.LoadMonitor;
 import io.kiloshard.controller.replication.PrimaryChange;

@@ -1,9 +1,9 @@
 package io.kiloshard.agent.health;
 
-import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Semaphore;
@@ -22,7 +22,9 @@ final class FlushProbe implements Runnable {
     this.directory = directory;
   }
 
-  /** Returns the duration of the last probe, or of a longer one in progress, and starts the next. */
+  /**
+   * Returns the duration of the last probe, or of a longer one in progress, and starts the next.
+   */
   synchronized double sampleMillis() {
     if (isRunning) {
       return Math.max(lastDurationNanos, System.nanoTime() - startNanos) / 1e6;
@@ -55,11 +57,15 @@ final class FlushProbe implements Runnable {
   private long measureFlushNanos() {
     try {
       Files.createDirectories(directory);
-      try (var channel = FileChannel.open(directory.resolve("flush-probe"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      long writeNanos = System.nanoTime();
-      channel.write(ByteBuffer.allocate(PAGE_BYTES));
-      channel.force(false);
-      return System.nanoTime() - writeNanos;
+      try (var channel =
+          FileChannel.open(
+              directory.resolve("flush-probe"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        long writeNanos = System.nanoTime();
+        channel.write(ByteBuffer.allocate(PAGE_BYTES));
+        channel.force(false);
+        return System.nanoTime() - writeNanos;
       }
     } catch (IOException e) {
       return 0;

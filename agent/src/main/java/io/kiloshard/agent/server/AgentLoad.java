@@ -1,9 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.health.MachineReport.ShardQueue;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.concurrent.ExecutionException;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendPool;
@@ -12,9 +8,13 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.health.MachineReport.ShardQueue;
 import io.kiloshard.core.shard.LoadReport;
 import io.netty.channel.EventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -49,8 +49,23 @@ public final class AgentLoad {
     long cutoffNanos = Environment.getNanos() - OVERDUE_NANOS;
     Map<Integer, ShardQueue> queues = new HashMap<>();
     for (ShardResources shard : listResources(agent)) {
-      int overdueCount = shard.runtime().getEventLoop().submit(() -> shard.requests().findRequests(request -> request.receivedNanos - cutoffNanos < 0).size()).get();
-      queues.put(shard.runtime().getShardId(), new ShardQueue(shard.metrics().getStatementCount(), (long) shard.metrics().rejectedStatements.count(), overdueCount));
+      int overdueCount =
+          shard
+              .runtime()
+              .getEventLoop()
+              .submit(
+                  () ->
+                      shard
+                          .requests()
+                          .findRequests(request -> request.receivedNanos - cutoffNanos < 0)
+                          .size())
+              .get();
+      queues.put(
+          shard.runtime().getShardId(),
+          new ShardQueue(
+              shard.metrics().getStatementCount(),
+              (long) shard.metrics().rejectedStatements.count(),
+              overdueCount));
     }
     return queues;
   }

@@ -71,7 +71,8 @@ final class ShardSwitchoverCommand implements Callable<Integer> {
               ClusterStatus.Shard shard = status.getShard(before.name());
               return shard.term() > before.term()
                   && (force || shard.serving())
-                  && shard.promotableStandbys().size() >= Math.min(expectedCount, countFastStandbys(status, shard));
+                  && shard.promotableStandbys().size()
+                      >= Math.min(expectedCount, countFastStandbys(status, shard));
             })
         .orElseThrow(
             () ->
@@ -84,7 +85,8 @@ final class ShardSwitchoverCommand implements Callable<Integer> {
   private static long countFastStandbys(ClusterStatus status, ClusterStatus.Shard shard) {
     return shard.nodes().stream()
         .filter(node -> !node.equals(shard.primary()))
-        .filter(node -> status.slowMachines().stream().noneMatch(slow -> slow.nodes().contains(node)))
+        .filter(
+            node -> status.slowMachines().stream().noneMatch(slow -> slow.nodes().contains(node)))
         .count();
   }
 }

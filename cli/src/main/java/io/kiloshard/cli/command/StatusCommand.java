@@ -37,11 +37,20 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Show nodes, shards, slow machines, bucket moves, and old and unresolved transactions.")
+    description =
+        "Show nodes, shards, slow machines, bucket moves, and old and unresolved transactions.")
 final class StatusCommand implements Callable<Integer> {
   private static final ClusterStatus UNKNOWN_STATUS =
       new ClusterStatus(
-          false, 0, List.of(), MovePlan.EMPTY, List.of(), Map.of(), List.of(), List.of(), List.of());
+          false,
+          0,
+          List.of(),
+          MovePlan.EMPTY,
+          List.of(),
+          Map.of(),
+          List.of(),
+          List.of(),
+          List.of());
 
   @Mixin ClusterOptions options;
 
@@ -219,7 +228,12 @@ final class StatusCommand implements Callable<Integer> {
         output,
         List.of("SLOW MACHINE", "NODES", "REASON", "DETAIL"),
         status.slowMachines(),
-        machine -> List.of(machine.agent(), String.join(",", machine.nodes()), machine.reason(), machine.detail()));
+        machine ->
+            List.of(
+                machine.agent(),
+                String.join(",", machine.nodes()),
+                machine.reason(),
+                machine.detail()));
     TextTable.printTable(
         output,
         List.of("MOVE FROM", "TO", "BUCKETS", "PHASE", "ROWS COPIED"),

@@ -1,6 +1,5 @@
 package io.kiloshard.cli.fault;
 
-import java.util.Objects;
 import io.kiloshard.bench.verify.FaultSource;
 import io.kiloshard.bench.verify.VerificationReport;
 import io.kiloshard.cli.local.LocalCluster;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -40,7 +40,7 @@ public final class FaultInjector implements FaultSource {
   private static final int CONCURRENT_MOVE_COUNT = 2;
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(4);
 
-  /** Most such faults must outlast their detection.  */
+  /** Most such faults must outlast their detection. */
   private static final Duration MIN_SLOW_DURATION = Duration.ofSeconds(3);
 
   private final Path configFile;
@@ -192,10 +192,12 @@ public final class FaultInjector implements FaultSource {
     NodeConfig node =
         drawElement(nodes.stream().filter(candidate -> candidate.role() == role).toList(), random);
     // Log-uniform from 0.2 s to 15 s, so that faults end both before and after each timeout.
-    Duration duration = Duration.ofMillis((long) (200 * Math.pow(75, random.nextDouble())))
-        .plus(kind == FaultKind.SLOW ? MIN_SLOW_DURATION : Duration.ZERO);
+    Duration duration =
+        Duration.ofMillis((long) (200 * Math.pow(75, random.nextDouble())))
+            .plus(kind == FaultKind.SLOW ? MIN_SLOW_DURATION : Duration.ZERO);
     var direction = drawElement(List.of(NetworkPartition.Direction.values()), random);
-    List<NodeConfig> targets = kind == FaultKind.SLOW ? listMachineNodes(node, nodes) : List.of(node);
+    List<NodeConfig> targets =
+        kind == FaultKind.SLOW ? listMachineNodes(node, nodes) : List.of(node);
     if (!reserveNodes(targets, kind)) {
       return false;
     }
@@ -237,7 +239,9 @@ public final class FaultInjector implements FaultSource {
 
   private static List<NodeConfig> listMachineNodes(NodeConfig node, List<NodeConfig> nodes) {
     String name = Objects.requireNonNullElse(node.agent(), node.name());
-    return nodes.stream().filter(other -> name.equals(other.name()) || name.equals(other.agent())).toList();
+    return nodes.stream()
+        .filter(other -> name.equals(other.name()) || name.equals(other.agent()))
+        .toList();
   }
 
   private synchronized boolean reserveNodes(List<NodeConfig> nodes, FaultKind kind) {

@@ -1,13 +1,13 @@
 package io.kiloshard.cli.node;
 
-import java.time.Duration;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Sends the POSIX signals that {@link ProcessHandle} cannot. */
 public final class Signals {

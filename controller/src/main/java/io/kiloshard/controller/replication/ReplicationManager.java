@@ -1,7 +1,6 @@
 package io.kiloshard.controller.replication;
 
 import io.kiloshard.controller.health.ShardHealth;
-import java.util.function.IntFunction;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,11 @@ public final class ReplicationManager {
   private volatile @Nullable RoutingTable routingTable;
 
   /** {@code healthSource} gets a shard ID. */
-  public ReplicationManager(ClusterConfig config, MetadataStore store, ControlClient client, IntFunction<ShardHealth> healthSource) {
+  public ReplicationManager(
+      ClusterConfig config,
+      MetadataStore store,
+      ControlClient client,
+      IntFunction<ShardHealth> healthSource) {
     this.healthSource = healthSource;
     this.config = config;
     this.store = store;

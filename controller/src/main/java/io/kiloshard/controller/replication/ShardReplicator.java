@@ -93,7 +93,8 @@ final class ShardReplicator {
         .chooseSuccessor(replicas.getMonotonicMillis(), current.getState(), health)
         .ifPresent(
             successor -> {
-              LOG.warn("Switching from {}, whose machine is slow, to {}", state.primary(), successor);
+              LOG.warn(
+                  "Switching from {}, whose machine is slow, to {}", state.primary(), successor);
               startSwitchover(state.term(), successor, /* isRestart= */ false);
             });
   }

@@ -144,7 +144,8 @@ final class StandbyManager {
     lagging.forEach((name, standby) -> attachStandby(name, standby, primary, health));
   }
 
-  private void updatePromotable(NodeStatus primary, Map<String, NodeStatus> statuses, ShardHealth health) {
+  private void updatePromotable(
+      NodeStatus primary, Map<String, NodeStatus> statuses, ShardHealth health) {
     Map<String, Long> promotable = new TreeMap<>(claim.getState().promotable());
     promotable
         .entrySet()
@@ -179,11 +180,17 @@ final class StandbyManager {
     }
   }
 
-  private void releaseSlowStandbys(Map<String, Long> promotable, Set<String> answeringNames, ShardHealth health) {
+  private void releaseSlowStandbys(
+      Map<String, Long> promotable, Set<String> answeringNames, ShardHealth health) {
     Set<String> answeringPromotable = new TreeSet<>(promotable.keySet());
     answeringPromotable.retainAll(answeringNames);
     for (String name :
-        slowStandbyPolicy.findReleased(replicas.getMonotonicMillis(), health, answeringPromotable, joins.keySet(), () -> replicas.countBackends(primaryName))) {
+        slowStandbyPolicy.findReleased(
+            replicas.getMonotonicMillis(),
+            health,
+            answeringPromotable,
+            joins.keySet(),
+            () -> replicas.countBackends(primaryName))) {
       LOG.warn("The commits of {} stop waiting for {}, whose machine is slow", primaryName, name);
       promotable.remove(name);
       joins.remove(name);
@@ -223,7 +230,8 @@ final class StandbyManager {
     return flushLsn == 0 ? DISCONNECT_MILLIS : timeoutMillis * SLOW_TIMEOUT_FACTOR;
   }
 
-  private void attachStandby(String name, NodeStatus standby, NodeStatus primary, ShardHealth health) {
+  private void attachStandby(
+      String name, NodeStatus standby, NodeStatus primary, ShardHealth health) {
     Progress previous = replayProgress.remove(name);
     long nowMillis = replicas.getMonotonicMillis();
     String applicationName = Replication.getApplicationName(name, standby.incarnation());

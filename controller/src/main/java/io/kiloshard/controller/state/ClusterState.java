@@ -1,10 +1,9 @@
 package io.kiloshard.controller.state;
 
-import java.util.function.Consumer;
-import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.MetadataStore;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +99,9 @@ public final class ClusterState {
   }
 
   public void storeSlowMachines(SlowMachines machines) {
-    if (isConnected() && !machines.equals(cachedSlowMachines) && !store.createRecord(SlowMachines.PATH, machines)) {
+    if (isConnected()
+        && !machines.equals(cachedSlowMachines)
+        && !store.createRecord(SlowMachines.PATH, machines)) {
       store.updateRecord(SlowMachines.PATH, SlowMachines.class, _ -> machines);
     }
   }

@@ -64,7 +64,8 @@ public final class StatusCollector {
         describeMoves(table, reports),
         state.getCachedJobErrors(),
         listTransactions(table),
-        listOldTransactions(table), listSlowMachines(table));
+        listOldTransactions(table),
+        listSlowMachines(table));
   }
 
   private List<ClusterStatus.SlowMachine> listSlowMachines(RoutingTable table) {

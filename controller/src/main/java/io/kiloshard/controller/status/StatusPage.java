@@ -2,19 +2,19 @@ package io.kiloshard.controller.status;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.micrometer.core.instrument.MultiGauge;
-import io.micrometer.core.instrument.Tags;
-import io.kiloshard.core.health.SlowMachines;
-import java.util.List;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.routing.RoutingTable;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 
 /** The read-only status page, its JSON sources and the controller's gauges. */
@@ -37,13 +37,22 @@ public final class StatusPage {
     Gauge.builder(
             "kiloshard.moves.pending.buckets", () -> state.getCachedPlan().targetsByBucket().size())
         .register(server.getRegistry());
-    MultiGauge slowMachines = MultiGauge.builder("kiloshard.slow.machine").register(server.getRegistry());
+    MultiGauge slowMachines =
+        MultiGauge.builder("kiloshard.slow.machine").register(server.getRegistry());
     state.watchSlowMachines(machines -> slowMachines.register(createRows(machines)));
   }
 
   private static List<MultiGauge.Row<?>> createRows(SlowMachines machines) {
     return machines.reasonsByAgent().entrySet().stream()
-        .<MultiGauge.Row<?>>map(machine -> MultiGauge.Row.of(Tags.of("agent", machine.getKey(), "reason", machine.getValue().slowness().toString()), 1))
+        .<MultiGauge.Row<?>>map(
+            machine ->
+                MultiGauge.Row.of(
+                    Tags.of(
+                        "agent",
+                        machine.getKey(),
+                        "reason",
+                        machine.getValue().slowness().toString()),
+                    1))
         .toList();
   }
 

@@ -53,7 +53,11 @@ class SlowMachineDetectorTest {
       boolean isSlow) {
     runRounds(1, slowness, new Sample(0, 0, "a"), new Sample(0, 0, "b"));
 
-    runRounds(20, slowness, new Sample(delay, usage, "a"), new Sample(peerDelay, peerUsage, isShared ? "a" : "b"));
+    runRounds(
+        20,
+        slowness,
+        new Sample(delay, usage, "a"),
+        new Sample(peerDelay, peerUsage, isShared ? "a" : "b"));
 
     assertThat(detector.getSlowAgents())
         .as(name)
@@ -105,7 +109,8 @@ class SlowMachineDetectorTest {
     runPausedRounds(1, 0);
     nowMillis += 5000;
     for (int round = 0; round < 20; round++, nowMillis += ROUND_MILLIS) {
-      detector.addReports(nowMillis, Map.of("subject", Map.of(Slowness.PAUSED, new Sample(0.9, 0, "a"))));
+      detector.addReports(
+          nowMillis, Map.of("subject", Map.of(Slowness.PAUSED, new Sample(0.9, 0, "a"))));
     }
 
     assertThat(detector.getSlowAgents()).isEmpty();

@@ -15,14 +15,17 @@ public record SlowMachines(int formatVersion, Map<String, Reason> reasonsByAgent
   public record Reason(Slowness slowness, double delay, double peerDelay) {
     public String formatMessage() {
       return switch (slowness) {
-        case PAUSED -> "does not run for %.0f%% of the time, and its peers for %.0f%%"
-            .formatted(100 * delay, 100 * peerDelay);
-        case CPU -> "waits for a CPU for %.0f%% of the time, and its peers for %.0f%%"
-            .formatted(100 * delay, 100 * peerDelay);
-        case DISK -> "needs %.0f ms for a disk flush, and its peers %.1f ms"
-            .formatted(delay, peerDelay);
-        case NETWORK -> "has %.0f ms of additional network delay, and its peers %.1f ms"
-            .formatted(delay, peerDelay);
+        case PAUSED ->
+            "does not run for %.0f%% of the time, and its peers for %.0f%%"
+                .formatted(100 * delay, 100 * peerDelay);
+        case CPU ->
+            "waits for a CPU for %.0f%% of the time, and its peers for %.0f%%"
+                .formatted(100 * delay, 100 * peerDelay);
+        case DISK ->
+            "needs %.0f ms for a disk flush, and its peers %.1f ms".formatted(delay, peerDelay);
+        case NETWORK ->
+            "has %.0f ms of additional network delay, and its peers %.1f ms"
+                .formatted(delay, peerDelay);
       };
     }
   }

@@ -6,8 +6,8 @@ import java.util.Locale;
 public enum Slowness {
   /**
    * The delay is the share of time in which the agent's process was neither running nor runnable,
-   * as under a hypervisor's steal. The usage is the share of the CPUs that the agent and its servers
-   * have used.
+   * as under a hypervisor's steal. The usage is the share of the CPUs that the agent and its
+   * servers have used.
    */
   PAUSED,
 

@@ -52,7 +52,8 @@ class SlowMachineTest extends FailoverFixture {
         assertThat(machines).hasSize(1);
         assertThat(machines.at("/0/agent").asText()).isEqualTo(agent);
         assertThat(machines.at("/0/nodes/0").asText()).isEqualTo(FIRST);
-        assertThat(cluster.runCommand("status")).containsPattern(agent + " +shard-0 +paused +does not run");
+        assertThat(cluster.runCommand("status"))
+            .containsPattern(agent + " +shard-0 +paused +does not run");
         assertThat(cluster.readMetrics("controller-0"))
             .contains("kiloshard_slow_machine{agent=\"%s\",reason=\"paused\"} 1".formatted(agent));
       } finally {
