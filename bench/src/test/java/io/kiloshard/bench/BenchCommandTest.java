@@ -196,6 +196,37 @@ class BenchCommandTest {
   }
 
   @Test
+  void loadsTheSameRowsInParts() throws SQLException {
+    String load = "load --variant=marketplace ";
+    expectSuccess(load + "--replace");
+    String expectedChecksum = readChecksum();
+
+    expectSuccess(load + "--replace --steps=tables");
+    expectSuccess(load + "--steps=rows --part=3/3 --connections=1");
+    expectSuccess(load + "--steps=rows --part=1/3");
+    expectFailure(load + "--steps=vacuum", "has 1500 of 2000 orders");
+    expectFailure(load + "--part=2/3", "--part needs --steps rows");
+    assertThat(runOnDataset(load + "--steps=rows --part=0/3").text).contains("must be in 1..3");
+    expectSuccess(load + "--steps=rows --part=2/3");
+    expectSuccess(load + "--steps=indexes,vacuum");
+
+    assertThat(readChecksum()).isEqualTo(expectedChecksum);
+    expectSuccess(SHORT_RUN + " --variant=marketplace");
+  }
+
+  private static String readChecksum() throws SQLException {
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT sum(hashtext(line)) FROM (SELECT t::text FROM orders t UNION ALL SELECT"
+                  + " t::text FROM accounts t UNION ALL SELECT t::text FROM stock t) lines (line)");
+      rows.next();
+      return rows.getString(1);
+    }
+  }
+
+  @Test
   void keepsExistingTablesWithoutReplace() {
     expectSuccess("load --replace");
     expectFailure("load", "pass --replace");

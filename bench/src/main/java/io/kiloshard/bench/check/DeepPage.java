@@ -73,8 +73,9 @@ public final class DeepPage {
                     .thenComparingLong(SortKey::orderId)
                     .reversed());
     Stream<SortKey> loadedKeys =
-        IntStream.iterate(lastIndex, index -> index >= 0, index -> index - 1)
-            .filter(index -> dataset.computeMerchantId(index) == merchantId)
+        IntStream.generate(
+                dataset.getMerchantSequence().openCursor(merchantId, lastIndex + 1)::readOrderIndex)
+            .takeWhile(index -> index >= 0)
             .mapToObj(
                 index ->
                     new SortKey(

@@ -1,5 +1,7 @@
 package io.kiloshard.bench.check;
 
+import java.util.stream.IntStream;
+import io.kiloshard.bench.data.KeySequence;
 import io.kiloshard.bench.data.Dataset;
 import java.util.Arrays;
 import java.util.LongSummaryStatistics;
@@ -33,7 +35,7 @@ public final class Ledger {
   private final long[][] placedChunks = new long[CHUNK_COUNT][];
 
   /** For each order, the sequence number of its last acknowledged update, then the update count. */
-  private final AtomicLongArray[] updateChunks = new AtomicLongArray[CHUNK_COUNT];
+  private final SparseLongArray updates = new SparseLongArray();
 
   private @Nullable MerchantRanking ranking;
   private volatile int orderCount;
@@ -42,9 +44,8 @@ public final class Ledger {
   public Ledger(Dataset dataset) {
     this.dataset = dataset;
     orderCount = dataset.getOrderCount();
-    buyerIndex = new PageIndex(false, dataset.getBuyerCount(), orderCount, dataset::computeBuyerId);
-    merchantIndex =
-        new PageIndex(true, dataset.getMerchantCount(), orderCount, dataset::computeMerchantId);
+    buyerIndex = new PageIndex(false, dataset.getBuyerSequence());
+    merchantIndex = new PageIndex(true, dataset.getMerchantSequence());
   }
 
   public Dataset getDataset() {
@@ -98,10 +99,10 @@ public final class Ledger {
 
   /** Summarizes the amounts of a merchant's loaded orders with indexes in {@code [from, to)}. */
   public LongSummaryStatistics summarizeAmounts(int merchantId, int from, int to) {
-    return Arrays.stream(
-            merchantIndex.orderIndexes,
-            merchantIndex.findPosition(merchantId, from),
-            merchantIndex.findPosition(merchantId, to))
+    KeySequence.Cursor orders =
+        merchantIndex.loadedOrders.openCursor(merchantId, Math.min(to, dataset.getOrderCount()));
+    return IntStream.generate(orders::readOrderIndex)
+        .takeWhile(orderIndex -> orderIndex >= from)
         .mapToLong(orderIndex -> computeAmountCents(orderIndex, merchantId))
         .summaryStatistics();
   }
@@ -141,13 +142,9 @@ public final class Ledger {
   }
 
   public synchronized void recordUpdate(int orderIndex) {
-    if (updateChunks[orderIndex >> CHUNK_BITS] == null) {
-      updateChunks[orderIndex >> CHUNK_BITS] = new AtomicLongArray(CHUNK_SIZE);
-    }
     long sequence = updateSequence + 1;
     long updateCount = getMinStatus(orderIndex, sequence) + 1;
-    updateChunks[orderIndex >> CHUNK_BITS].set(
-        orderIndex % CHUNK_SIZE, sequence << UPDATE_COUNT_BITS | updateCount);
+    updates.set(orderIndex, sequence << UPDATE_COUNT_BITS | updateCount);
     updateSequence = sequence;
   }
 
@@ -157,8 +154,7 @@ public final class Ledger {
 
   /** Returns a lower bound of an order's status for a read that was sent at {@code sequence}. */
   long getMinStatus(int orderIndex, long sequence) {
-    AtomicLongArray chunk = updateChunks[orderIndex >> CHUNK_BITS];
-    long entry = chunk == null ? 0 : chunk.get(orderIndex % CHUNK_SIZE);
+    long entry = updates.get(orderIndex);
     return entry >>> UPDATE_COUNT_BITS <= sequence ? entry & (1 << UPDATE_COUNT_BITS) - 1 : 0;
   }
 }

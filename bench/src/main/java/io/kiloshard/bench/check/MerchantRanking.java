@@ -26,6 +26,7 @@ public final class MerchantRanking {
     endMicros = Dataset.computeCreatedMicros(end);
     expectedValues =
         IntStream.rangeClosed(1, dataset.getMerchantCount())
+            .parallel()
             .mapToObj(
                 merchantId -> new Row(merchantId, ledger.summarizeAmounts(merchantId, start, end)))
             .filter(row -> row.amounts.getCount() > 0)

@@ -1,5 +1,6 @@
 package io.kiloshard.bench.check;
 
+import io.kiloshard.bench.data.KeySequence;
 import io.kiloshard.bench.data.Dataset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public final class PageCheck implements ReadCheck {
     this.key = key;
     this.boundMicros = boundMicros;
     this.boundOrderId = boundOrderId;
-    lastPlacedOrder = index.lastPlacedOrders.get(key);
+    lastPlacedOrder = (int) index.lastPlacedOrders.get(key);
     updateSequence = ledger.getUpdateSequence();
   }
 
@@ -72,29 +73,31 @@ public final class PageCheck implements ReadCheck {
   }
 
   private @Nullable String checkLoadedOrders(List<OrderRow> rows) {
-    int start = index.starts[key];
-    int end = skipExcludedOrders(index.findEnd(key, boundOrderId));
+    int endIndex =
+        boundOrderId >= Dataset.MIN_GENERATED_ID
+            ? ledger.getDataset().getOrderCount()
+            : Dataset.extractOrderIndex(boundOrderId);
+    KeySequence.Cursor expectedOrders = index.loadedOrders.openCursor(key, endIndex);
     for (OrderRow row : rows) {
       if (row.isLoaded()) {
         int orderIndex = Dataset.extractOrderIndex(row.orderId);
-        if (end <= start || index.orderIndexes[--end] != orderIndex) {
+        if (readIncludedOrder(expectedOrders) != orderIndex) {
           return "missing or extra row at order " + row.orderId;
         }
         if (row.status < ledger.getMinStatus(orderIndex, updateSequence)) {
           return "stale status of order " + row.orderId;
         }
-        end = skipExcludedOrders(end);
       }
     }
-    return rows.size() < PAGE_SIZE && end > start ? "missing rows at the end" : null;
+    return rows.size() < PAGE_SIZE && readIncludedOrder(expectedOrders) != KeySequence.NO_ORDER ? "missing rows at the end" : null;
   }
 
-  private int skipExcludedOrders(int end) {
-    int position = end;
-    while (position > index.starts[key] && isExcluded(index.orderIndexes[position - 1])) {
-      position--;
+  private int readIncludedOrder(KeySequence.Cursor orders) {
+    int orderIndex = orders.readOrderIndex();
+    while (orderIndex != KeySequence.NO_ORDER && isExcluded(orderIndex)) {
+      orderIndex = orders.readOrderIndex();
     }
-    return position;
+    return orderIndex;
   }
 
   private boolean isExcluded(int orderIndex) {

@@ -50,6 +50,8 @@ public final class Dataset {
   private final ZipfDistribution products;
   private final ZipfDistribution buyers;
   private final ZipfDistribution merchants;
+  private final KeySequence buyerSequence;
+  private final KeySequence merchantSequence;
   private final List<String> notes;
 
   public Dataset(long seed, int orderCount) {
@@ -88,6 +90,8 @@ public final class Dataset {
     merchantCount = Math.min(maxMerchantCount, orderCount / (variant.hasLongTail() ? 5 : 50));
     buyers = new ZipfDistribution(getBuyerCount(), BUYER_EXPONENT);
     merchants = new ZipfDistribution(getMerchantCount(), MERCHANT_EXPONENT);
+    buyerSequence = new KeySequence(buyers, (Math.sqrt(5) - 1) / 2, this.seed);
+    merchantSequence = new KeySequence(merchants, Math.sqrt(2) - 1, mixBits(this.seed + 1));
     var random = new Random(seed);
     notes =
         Stream.generate(
@@ -158,11 +162,19 @@ public final class Dataset {
   }
 
   public int computeBuyerId(int orderIndex) {
-    return drawBuyerId(mixBits(seed + 2L * orderIndex));
+    return buyerSequence.computeKey(orderIndex);
   }
 
   public int computeMerchantId(int orderIndex) {
-    return drawMerchantId(mixBits(seed + 2L * orderIndex + 1));
+    return merchantSequence.computeKey(orderIndex);
+  }
+
+  public KeySequence getBuyerSequence() {
+    return buyerSequence;
+  }
+
+  public KeySequence getMerchantSequence() {
+    return merchantSequence;
   }
 
   /** A loaded ID carries its buyer's bucket, as a generated one does. */
@@ -194,7 +206,7 @@ public final class Dataset {
   }
 
   /** The output function of SplitMix64. */
-  private static long mixBits(long value) {
+  static long mixBits(long value) {
     long bits = value * 0x9e3779b97f4a7c15L;
     bits = (bits ^ bits >>> 30) * 0xbf58476d1ce4e5b9L;
     bits = (bits ^ bits >>> 27) * 0x94d049bb133111ebL;

@@ -1,5 +1,10 @@
 package io.kiloshard.bench.data;
 
+import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.sql.ResultSet;
+import java.util.Locale;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -22,15 +27,36 @@ public final class Loader {
   public static final List<String> TABLE_NAMES =
       List.of("orders", "accounts", "order_items", "stock");
 
-  private static final int ROWS_PER_COPY = 100_000;
+  private static final int MIN_BLOCK_COUNT = 16;
+  private static final int MIN_BLOCK_ROWS = 500;
+  private static final int MAX_BLOCK_ROWS = 100_000;
+
+  /** The steps of a load, in their usual order. Only {@link #ROWS} can be shared by loaders. */
+  public enum Step {
+    TABLES,
+    ROWS,
+    INDEXES,
+    /** Also fails if a part of the orders is missing. */
+    VACUUM;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   private interface Worker {
-    void loadShare(Connection connection, int workerIndex) throws SQLException, IOException;
+    void loadShare(Connection connection, int workerIndex) throws SQLException;
+  }
+
+  private interface BlockCopier {
+    void copyBlock(DatasetCopier copier, int startIndex, int endIndex) throws SQLException;
   }
 
   private final List<Endpoint> endpoints;
   private final Dataset dataset;
   private final int connectionCount;
+  private final LongAdder copiedOrderCount = new LongAdder();
 
   public Loader(List<Endpoint> endpoints, Dataset dataset, int connectionCount) {
     this.endpoints = endpoints;
@@ -40,22 +66,36 @@ public final class Loader {
 
   /** Loads one database, which all endpoints serve. */
   public void loadDataset() throws SQLException, InterruptedException, ExecutionException {
-    boolean sharded = isKiloshard();
-    try (Connection connection = endpoints.getFirst().openConnection()) {
-      // With a sequence option, Kiloshard would use the sequence instead of global IDs.
-      createTables(connection, sharded, sharded ? "" : "(START " + Dataset.MIN_GENERATED_ID + ")");
-      if (isCitus()) {
-        distributeOnCitus(connection);
-      }
-      runWorkers(
-          connectionCount,
-          (workerConnection, workerIndex) -> {
-            copyOrders(
-                workerConnection, index -> index / ROWS_PER_COPY % connectionCount == workerIndex);
-            copyAccountsAndStock(workerConnection, key -> key % connectionCount == workerIndex);
-          });
-      createIndexes(connection, sharded);
+    for (Step step : Step.values()) {
+      runStep(step, LoadPart.WHOLE);
     }
+  }
+
+  public void runStep(Step step, LoadPart part)
+      throws SQLException, InterruptedException, ExecutionException {
+    try (Connection connection = endpoints.getFirst().openConnection()) {
+      switch (step) {
+        case TABLES -> {
+          boolean sharded = isKiloshard();
+          // With a sequence option, Kiloshard would use the sequence instead of global IDs.
+          createTables(
+              connection, sharded, sharded ? "" : "(START " + Dataset.MIN_GENERATED_ID + ")");
+          if (isCitus()) {
+            distributeOnCitus(connection);
+          }
+        }
+        case ROWS -> copyPart(part);
+        case INDEXES -> createIndexes(connection, isKiloshard());
+        case VACUUM -> {
+          vacuumTables(connection);
+          checkOrderCount(connection);
+        }
+      }
+    }
+  }
+
+  public long getCopiedOrderCount() {
+    return copiedOrderCount.sum();
   }
 
   /**
@@ -77,9 +117,15 @@ public final class Loader {
                   .formatted(
                       Math.ceilDiv(Dataset.MIN_GENERATED_ID, shardCount) * shardCount + shardIndex,
                       shardCount));
-          copyOrders(connection, index -> shardIndexes[index] == shardIndex);
-          copyAccountsAndStock(connection, key -> key % shardCount == shardIndex);
+          var copier = new DatasetCopier(connection, dataset);
+          copier.copyOrders(
+              IntStream.range(0, shardIndexes.length)
+                  .filter(index -> shardIndexes[index] == shardIndex));
+          copyAccountsAndStock(
+              copier,
+              keyCount -> IntStream.rangeClosed(1, keyCount).filter(key -> key % shardCount == shardIndex));
           createIndexes(connection, false);
+          vacuumTables(connection);
         });
   }
 
@@ -190,6 +236,25 @@ public final class Loader {
                 ? "CREATE INDEX ON orders (order_number)"
                 : "ALTER TABLE orders ADD UNIQUE (order_number)");
       }
+    }
+  }
+
+  private void checkOrderCount(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT count(*) FROM orders WHERE order_id < " + Dataset.MIN_GENERATED_ID)) {
+      rows.next();
+      if (rows.getLong(1) != dataset.getOrderCount()) {
+        throw new IllegalStateException(
+            "the table has %d of %d orders; load each --part once, with the same --orders"
+                .formatted(rows.getLong(1), dataset.getOrderCount()));
+      }
+    }
+  }
+
+  private void vacuumTables(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
       // Empty statistics of order_items would be misleading.
       statement.execute(
           "VACUUM ANALYZE orders, accounts"
@@ -218,74 +283,57 @@ public final class Loader {
     }
   }
 
-  private void copyOrders(Connection connection, IntPredicate indexFilter)
-      throws SQLException, IOException {
-    copyRows(
-        connection,
-        "orders",
-        IntStream.range(0, dataset.getOrderCount()).filter(indexFilter),
-        this::appendOrder);
+  /**
+   * Each block is one transaction. Parts take the blocks in turn, and so do the connections of one
+   * part, so that the rows are stored in about the order of their creation times.
+   */
+  private void copyPart(LoadPart part) throws InterruptedException, ExecutionException {
+    copyBlocks(
+        part,
+        dataset.getOrderCount(),
+        (copier, start, end) -> {
+          copier.copyOrders(IntStream.range(start, end));
+          copiedOrderCount.add(end - start);
+        });
+    copyBlocks(
+        part,
+        Math.max(dataset.getBuyerCount(), getStockCount()),
+        (copier, start, end) ->
+            copyAccountsAndStock(
+                copier, keyCount -> IntStream.rangeClosed(start + 1, Math.min(end, keyCount))));
   }
 
-  private void copyAccountsAndStock(Connection connection, IntPredicate idFilter)
-      throws SQLException, IOException {
-    copyRows(
-        connection,
-        "accounts",
-        IntStream.rangeClosed(1, dataset.getBuyerCount()).filter(idFilter),
-        (text, key) -> appendQuantity(text, key, Dataset.INITIAL_BALANCE_CENTS));
-    if (dataset.getVariant().hasCheckout()) {
-      copyRows(
-          connection,
-          "stock",
-          IntStream.rangeClosed(1, dataset.getProductCount()).filter(idFilter),
-          (text, key) -> appendQuantity(text, key, Dataset.INITIAL_STOCK));
-    }
+  private void copyBlocks(LoadPart part, int rowCount, BlockCopier blockCopier)
+      throws InterruptedException, ExecutionException {
+    int blockRows = Math.clamp(rowCount / MIN_BLOCK_COUNT, MIN_BLOCK_ROWS, MAX_BLOCK_ROWS);
+    long stride = (long) part.count() * blockRows;
+    var nextStart = new AtomicLong((part.number() - 1L) * blockRows);
+    runWorkers(
+        connectionCount,
+        (connection, _) -> {
+          var copier = new DatasetCopier(connection, dataset);
+          try {
+            for (long start = nextStart.getAndAdd(stride);
+                start < rowCount;
+                start = nextStart.getAndAdd(stride)) {
+              blockCopier.copyBlock(copier, (int) start, (int) Math.min(start + blockRows, rowCount));
+            }
+          } finally {
+            // After a failure, the other workers stop too.
+            nextStart.set(rowCount);
+          }
+        });
   }
 
-  private static void copyRows(
-      Connection connection, String table, IntStream rows, ObjIntConsumer<StringBuilder> rowWriter)
-      throws SQLException, IOException {
-    var iterator = rows.iterator();
-    while (iterator.hasNext()) {
-      var text = new StringBuilder();
-      int rowCount = 0;
-      for (; rowCount < ROWS_PER_COPY && iterator.hasNext(); rowCount++) {
-        rowWriter.accept(text, iterator.nextInt());
-      }
-      long copiedCount =
-          connection
-              .unwrap(PGConnection.class)
-              .getCopyAPI()
-              .copyIn("COPY " + table + " FROM STDIN", new StringReader(text.toString()));
-      if (copiedCount != rowCount) {
-        throw new IllegalStateException(
-            "COPY reported %d rows for %s instead of %d".formatted(copiedCount, table, rowCount));
-      }
-    }
+  /** {@code keyLister} selects from the keys 1 to its argument. */
+  private void copyAccountsAndStock(DatasetCopier copier, IntFunction<IntStream> keyLister)
+      throws SQLException {
+    copier.copyQuantities(
+        "accounts", keyLister.apply(dataset.getBuyerCount()), Dataset.INITIAL_BALANCE_CENTS);
+    copier.copyQuantities("stock", keyLister.apply(getStockCount()), Dataset.INITIAL_STOCK);
   }
 
-  private void appendOrder(StringBuilder text, int orderIndex) {
-    int buyerId = dataset.computeBuyerId(orderIndex);
-    int merchantId = dataset.computeMerchantId(orderIndex);
-    long createdMicros = Dataset.computeCreatedMicros(orderIndex);
-    long amountCents = dataset.computeAmountCents(buyerId, merchantId, createdMicros);
-    text.append(dataset.computeOrderId(orderIndex, buyerId)).append('\t');
-    text.append(dataset.getKeyType().formatKey(buyerId))
-        .append('\t')
-        .append(merchantId)
-        .append('\t')
-        .append(dataset.isCancelled(orderIndex) ? Dataset.CANCELLED_STATUS : 0)
-        .append('\t');
-    text.append(amountCents).append('\t').append(Timestamps.formatMicros(createdMicros));
-    text.append('\t').append(dataset.getNote(amountCents));
-    if (dataset.getVariant().hasLongTail()) {
-      text.append('\t').append(Dataset.formatOrderNumber(dataset.computeOrderNumber(orderIndex)));
-    }
-    text.append('\n');
-  }
-
-  private static void appendQuantity(StringBuilder text, int key, long quantity) {
-    text.append(key).append('\t').append(quantity).append('\n');
+  private int getStockCount() {
+    return dataset.getVariant().hasCheckout() ? dataset.getProductCount() : 0;
   }
 }

@@ -13,6 +13,11 @@ public final class ZipfDistribution {
     range = StrictMath.pow(keyCount + 1.0, 1 - exponent) - 1;
   }
 
+  /** Returns the approximate probability of the keys below {@code key}. */
+  double computeShareBelow(int key) {
+    return (Math.pow(key, 1 / inversePower) - 1) / range;
+  }
+
   /** Maps 64 random bits to a key, identically on every machine. */
   public int drawKey(long randomBits) {
     double uniform = (randomBits >>> 11) * 0x1.0p-53;
