@@ -1,11 +1,9 @@
 package io.kiloshard.bench.check;
 
-import java.util.stream.IntStream;
-import io.kiloshard.bench.data.KeySequence;
 import io.kiloshard.bench.data.Dataset;
-import java.util.Arrays;
+import io.kiloshard.bench.data.KeySequence;
 import java.util.LongSummaryStatistics;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.kiloshard.bench.check;
 
-import io.kiloshard.bench.data.KeySequence;
 import io.kiloshard.bench.data.Dataset;
+import io.kiloshard.bench.data.KeySequence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +89,9 @@ public final class PageCheck implements ReadCheck {
         }
       }
     }
-    return rows.size() < PAGE_SIZE && readIncludedOrder(expectedOrders) != KeySequence.NO_ORDER ? "missing rows at the end" : null;
+    return rows.size() < PAGE_SIZE && readIncludedOrder(expectedOrders) != KeySequence.NO_ORDER
+        ? "missing rows at the end"
+        : null;
   }
 
   private int readIncludedOrder(KeySequence.Cursor orders) {

@@ -6,7 +6,8 @@ package io.kiloshard.bench.data;
  * <p>A key owns an arc of a circle, whose length is its probability. Slot {@code s} is at position
  * {@code s * multiplier + offset}. Only three distances occur between successive slots on an arc
  * (the three-gap theorem), so each follows from the previous one in constant time. Orders are
- * shuffled within windows of slots, so that adjacent ones can share a key. See journal/bulk-load.md.
+ * shuffled within windows of slots, so that adjacent ones can share a key. See
+ * journal/bulk-load.md.
  */
 public final class KeySequence {
   public static final int NO_ORDER = -1;
@@ -53,7 +54,8 @@ public final class KeySequence {
   /** Returns the first position whose key is at least {@code key}, or the position count. */
   private long findArcStart(int key) {
     long position =
-        Math.clamp((long) (distribution.computeShareBelow(key) * POSITION_COUNT), 0, POSITION_COUNT);
+        Math.clamp(
+            (long) (distribution.computeShareBelow(key) * POSITION_COUNT), 0, POSITION_COUNT);
     while (position > 0 && findKey(position - 1) >= key) {
       position--;
     }

@@ -1,26 +1,21 @@
 package io.kiloshard.bench.data;
 
-import java.util.function.IntFunction;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
-import java.sql.ResultSet;
-import java.util.Locale;
-import java.io.IOException;
-import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.postgresql.PGConnection;
 
 /** Replaces the benchmark's tables and fills them with COPY. */
 public final class Loader {
@@ -123,7 +118,8 @@ public final class Loader {
                   .filter(index -> shardIndexes[index] == shardIndex));
           copyAccountsAndStock(
               copier,
-              keyCount -> IntStream.rangeClosed(1, keyCount).filter(key -> key % shardCount == shardIndex));
+              keyCount ->
+                  IntStream.rangeClosed(1, keyCount).filter(key -> key % shardCount == shardIndex));
           createIndexes(connection, false);
           vacuumTables(connection);
         });
@@ -316,7 +312,8 @@ public final class Loader {
             for (long start = nextStart.getAndAdd(stride);
                 start < rowCount;
                 start = nextStart.getAndAdd(stride)) {
-              blockCopier.copyBlock(copier, (int) start, (int) Math.min(start + blockRows, rowCount));
+              blockCopier.copyBlock(
+                  copier, (int) start, (int) Math.min(start + blockRows, rowCount));
             }
           } finally {
             // After a failure, the other workers stop too.

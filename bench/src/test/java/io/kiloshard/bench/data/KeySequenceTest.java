@@ -40,7 +40,8 @@ class KeySequenceTest {
 
   @Test
   void givesTheLargestMerchantOrdersWithEqualTimes() {
-    List<Integer> indexes = listOrders(new Dataset(1, 500_000).getMerchantSequence(), 1, 0, 500_000);
+    List<Integer> indexes =
+        listOrders(new Dataset(1, 500_000).getMerchantSequence(), 1, 0, 500_000);
     long timeCount = indexes.stream().map(Dataset::computeCreatedMicros).distinct().count();
     assertThat((double) timeCount / indexes.size()).isBetween(0.85, 0.95);
   }
