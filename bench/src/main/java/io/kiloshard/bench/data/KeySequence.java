@@ -34,7 +34,7 @@ public final class KeySequence {
 
   int computeKey(int orderIndex) {
     long shuffleBits = computeShuffleBits(orderIndex / WINDOW_SIZE);
-    long slot = (orderIndex & ~WINDOW_MASK) + shuffleOffset(orderIndex, shuffleBits);
+    int slot = (orderIndex & ~WINDOW_MASK) + shuffleOffset(orderIndex, shuffleBits);
     return findKey(computePosition(slot));
   }
 
@@ -117,7 +117,7 @@ public final class KeySequence {
       if (arcLength == 0 || endIndex <= 0) {
         return;
       }
-      long lastSlot = (endIndex - 1) | WINDOW_MASK;
+      long lastSlot = (endIndex - 1L) | WINDOW_MASK;
       long distance = (arcStart - computePosition(lastSlot)) & (POSITION_COUNT - 1);
       slot =
           distance + arcLength > POSITION_COUNT
