@@ -8,7 +8,6 @@ import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots.Snapshot;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
-import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
@@ -63,11 +62,9 @@ public final class TimestampReads {
     agentClock = runtime.getAgent().getClock(runtime.getEventLoop());
     history = shard.isolation().getTimestampHistory();
     snapshots = new ConstructedSnapshots(runtime, shard.pool(), shard.isolation());
-    if (runtime.getAgent().getConfig().getBoolean(Setting.TIMESTAMP_READS)) {
-      history.enable();
-      runtime.startThread("snapshot-self-test", snapshots::runSelfTest);
-      shard.metrics().addGauge("constructs.snapshots", () -> snapshots.isAvailable() ? 1 : 0);
-    }
+    history.enable();
+    runtime.startThread("snapshot-self-test", snapshots::runSelfTest);
+    shard.metrics().addGauge("constructs.snapshots", () -> snapshots.isAvailable() ? 1 : 0);
   }
 
   /** Runs a read through {@code executor}, which must give its statement the {@link Attempt}. */
@@ -215,8 +212,10 @@ public final class TimestampReads {
       if (outcome != Outcome.CURRENT_STATE && outcome != Outcome.SNAPSHOT) {
         return IsolationCheck.SNAPSHOT_LOST;
       }
+      boolean hidesCommit =
+          snapshot != null || shard.isolation().hasFence(statement.getFootprint());
       return reply instanceof Completed completed
-          ? completed.withQuietNanos(Long.MAX_VALUE).withTimestamp(arrivalTime)
+          ? completed.withQuietNanos(hidesCommit ? 0 : Long.MAX_VALUE).withTimestamp(arrivalTime)
           : reply;
     }
 
@@ -240,7 +239,13 @@ public final class TimestampReads {
     private CompletableFuture<Void> refuseStatement(PendingStatement statement, Outcome outcome) {
       if (!statement.isFinished()) {
         countOutcome(outcome);
-        statement.completeWithReply(IsolationCheck.SNAPSHOT_LOST);
+        boolean isLasting =
+            arrivalTime == ClusterClock.UNKNOWN
+                || outcome == Outcome.NO_SNAPSHOT && !snapshots.isAvailable();
+        statement.completeWithReply(
+            isLasting
+                ? new ShardReply.NotExecuted(ShardReply.Reason.NO_TIMESTAMP_READS)
+                : IsolationCheck.SNAPSHOT_LOST);
       }
       return CompletableFuture.allOf();
     }

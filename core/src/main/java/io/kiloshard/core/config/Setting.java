@@ -73,11 +73,6 @@ public enum Setting {
   PIN_BUSY_EVENT_LOOPS(true),
   /** How long an event loop with one client polls after a request instead of sleeping. */
   BUSY_POLL_MICROS(2_000, 0, 100_000),
-  /**
-   * Whether read-only statements on several shards read at a timestamp, which holds no commit. It
-   * is off until the fault tests have passed with it. See journal/constructed-snapshots.md.
-   */
-  TIMESTAMP_READS(false),
   /** Whether batched statements are planned with the page costs of cached data. */
   BATCH_CACHED_PAGE_COSTS(true),
   /** Longest time that an agent on a busy host lets statements accumulate into one batch. */

@@ -48,7 +48,9 @@ public record ReadScope(
   /**
    * Asks a read outside a transaction for exactly the commits up to {@code timestamp}. Its reply
    * needs no validation, and its timestamp is the agent's upper bound of the time at the request's
-   * arrival. A shard that cannot serve it answers {@link ShardReply.Reason#SNAPSHOT_LOST}.
+   * arrival. Its quiet time is Long.MAX_VALUE only if the rows have no later commit. A shard that
+   * cannot serve it answers {@link ShardReply.Reason#SNAPSHOT_LOST} or {@link
+   * ShardReply.Reason#NO_TIMESTAMP_READS}.
    */
   public static ReadScope ofTimestamp(long timestamp) {
     return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, null, timestamp);

@@ -212,6 +212,8 @@ public sealed interface ShardReply {
     /** The shard does not have the request's cut, or the snapshot lacks the request's rows. */
     SNAPSHOT_LOST,
     /** The request's {@code entryGeneration} is not the shard's, which the reply has. */
-    STALE_ENTRIES
+    STALE_ENTRIES,
+    /** The shard has no clock, or constructs no snapshots, so a later timestamp would not help. */
+    NO_TIMESTAMP_READS
   }
 }

@@ -125,7 +125,7 @@ final class AnchoredReads {
     TableSet tables = exportedTables;
     ShardClient client = session.getClient();
     client.getView().recordCut(CutReason.SLOW_STATEMENT);
-    var request = new CutRequest(client.listOwnerShardIds(), tables, Set.of(), false, 0, false);
+    var request = new CutRequest(client.listOwnerShardIds(), tables, Set.of(), false, 0);
     exportedCut = earlierRounds.thenCompose(_ -> CutCoordinator.of(client).takeCut(request));
     return exportedCut.thenApply(
         cut -> new ReadScope(tables, tables, cut.getId(), false, BucketSet.ALL, null));

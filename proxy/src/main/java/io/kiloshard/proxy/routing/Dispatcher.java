@@ -346,7 +346,7 @@ final class Dispatcher {
       return CompletableFuture.completedFuture(true);
     }
     if (statement.timestampRead != null && hasTimestamp()) {
-      statement.timestampRead.recordReply(reply.timestamp());
+      statement.timestampRead.recordReply(read.shardId(), reply);
       return CompletableFuture.completedFuture(true);
     }
     CompletableFuture<Boolean> verdict =
@@ -499,6 +499,12 @@ final class Dispatcher {
           followRedirect(shardId, buckets, refusal.owners());
       case NotExecuted refusal when refusal.reason() == Reason.STALE_CATALOG ->
           reloadCatalog(shardId, buckets);
+      case NotExecuted refusal when refusal.reason() == Reason.NO_TIMESTAMP_READS -> {
+        if (statement.timestampRead != null) {
+          statement.timestampRead.recordUnsupportedShard(shardId);
+        }
+        throw recordLostSnapshot(shardId, buckets);
+      }
       case NotExecuted refusal when refusal.reason() == Reason.SNAPSHOT_LOST ->
           throw recordLostSnapshot(shardId, buckets);
       default -> waitForShard(shardId, buckets);

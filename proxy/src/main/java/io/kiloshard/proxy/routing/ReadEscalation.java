@@ -103,8 +103,6 @@ final class ReadEscalation {
       isAnchored = !hasAnchorFailed || !reads.fitsMaxHold();
       return plan;
     }
-    // The plan of a first attempt comes from an earlier execution's conflict.
-    mayNeedCutOnlyForOrder |= attemptCount == 1 && reads.hasPlan();
     // A single step holds commits only until it has its snapshot, unless such a cut has just
     // expired.
     boolean needsLongHold =

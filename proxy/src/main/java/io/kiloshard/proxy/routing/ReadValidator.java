@@ -19,7 +19,6 @@ import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.Cut;
 import io.kiloshard.proxy.transaction.CutCoordinator;
 import io.kiloshard.proxy.transaction.CutExport;
-import io.kiloshard.proxy.transaction.CutHints;
 import io.kiloshard.proxy.transaction.CutRequest;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transaction.Transaction;
@@ -118,7 +117,7 @@ final class ReadValidator {
   private final List<CompletableFuture<Void>> runningRounds = new ArrayList<>(1);
 
   /** Null while the attempt reads the current state. */
-  private @Nullable ReadPlan plan;
+  private final @Nullable ReadPlan plan;
 
   private @Nullable CompletableFuture<Cut> cut;
 
@@ -126,7 +125,6 @@ final class ReadValidator {
   private @Nullable CompletableFuture<Cut> exportedCut;
 
   private boolean hasAbandonedCut;
-  private Set<Integer> heldShardIds = Set.of();
 
   /**
    * Whether the cut can consist of snapshots on the shards that the transaction has not written.
@@ -134,12 +132,10 @@ final class ReadValidator {
    */
   private boolean mayImportSnapshots;
 
-  private @Nullable ShardStatement firstStatement;
   private @Nullable Object lastKey;
   private TableSet tables = TableSet.EMPTY;
   private TableSet earlierTables = TableSet.EMPTY;
   private BucketSet buckets = BucketSet.ALL;
-  private long cutNanos;
   private long nanosBeforeWrite;
   private int roundCount;
   private boolean isSuperseded;
@@ -502,6 +498,11 @@ final class ReadValidator {
     return plan == null && roundCount == 0 && !hasWritten;
   }
 
+  /** Whether the result depends on no call before {@code round}, which may replace a page. */
+  boolean canStartAtTimestamp(Round round) {
+    return isUnused() || roundCount == 1 && round.key.equals(pageKey);
+  }
+
   /** See {@link ShardGateway#requestRepetition}. */
   void requestRepetition() {
     if (requestedRepetitionCount < MAX_REQUESTED_REPETITION_COUNT && canRepeatAttempt()) {
@@ -596,25 +597,9 @@ final class ReadValidator {
             hasValidatedWrite || readsAfterWrite,
             readsAfterWrite,
             holdsAcrossWrites ? holdMillis : 0,
-            holdMillis,
-            0);
+            holdMillis);
     // No held commit delays an anchored attempt, so it shows how long the writes themselves take.
     return anchoredReads == null ? previous.union(observed) : observed.union(previous);
-  }
-
-  /** Lets the next executions of the statement start with the cut that this attempt needed. */
-  void recordHint() {
-    if (firstStatement != null
-        && plan != null
-        && heldShardIds.isEmpty()
-        && !locksRowsFirst
-        && !(isAnchored() && needsTransaction)) {
-      CutHints.of(client)
-          .recordPlan(
-              firstStatement,
-              (plan.tables().equals(TableSet.ALL) ? plan.withTables(tables) : plan)
-                  .adaptToDurations(cutNanos, getElapsedNanos() - cutNanos));
-    }
   }
 
   void releaseCut() {
@@ -657,8 +642,7 @@ final class ReadValidator {
                     writes,
                     false,
                     0,
-                    plan.holdMillis(),
-                    0),
+                    plan.holdMillis()),
             savepoint);
     round.ownValidator = validator;
     round.end.thenRun(validator::releaseCut);
@@ -690,7 +674,7 @@ final class ReadValidator {
     runningRounds.removeIf(CompletableFuture::isDone);
     runningRounds.add(round.end);
     if (roundCount == 1) {
-      startCut(round, statement);
+      startCut(round);
     }
     ReadPlan current = plan;
     if (current != null && !hasAbandonedCut && !coversRound(current, writes)) {
@@ -747,9 +731,7 @@ final class ReadValidator {
   }
 
   private void addRound(@Nullable Object key, ShardStatement statement) {
-    if (roundCount++ == 0) {
-      firstStatement = statement;
-    } else if (!replacesLastRound(key)) {
+    if (roundCount++ > 0 && !replacesLastRound(key)) {
       earlierTables = tables;
     }
     isSuperseded = false;
@@ -761,12 +743,8 @@ final class ReadValidator {
     return isSuperseded || key != null && key.equals(lastKey);
   }
 
-  private void startCut(Round round, ShardStatement statement) {
+  private void startCut(Round round) {
     Transaction transaction = round.transaction;
-    boolean isFromHint = plan == null;
-    if (plan == null && checksOrder && (transaction == null || !transaction.hasWritten())) {
-      plan = CutHints.of(client).findPlan(statement);
-    }
     ReadPlan current = plan;
     if (current == null) {
       return;
@@ -775,21 +753,13 @@ final class ReadValidator {
         current.hasSeveralRounds() || round.shardIds.isEmpty()
             ? client.listOwnerShardIds()
             : round.shardIds;
-    client.getView().recordCut(isFromHint ? CutReason.HINT : classifyCut(current));
+    client.getView().recordCut(classifyCut(current));
     // A call that outlasts the hold must agree with snapshots that are older than the first call.
     getOrderCheck();
-    // An expired brief hold is replaced by snapshots, which the client's transaction must not
-    // import.
-    boolean isBrief = current.briefHoldMillis() > 0 && !round.staysInTransaction;
-    mayImportSnapshots = !round.staysInTransaction && (isBrief || !current.writes());
-    heldShardIds =
+    mayImportSnapshots = !round.staysInTransaction && !current.writes();
+    Set<Integer> heldShardIds =
         shardIds.stream()
-            .filter(
-                id ->
-                    isBrief
-                        || current.writes()
-                        || round.staysInTransaction
-                        || transaction != null && transaction.hasWritten(id))
+            .filter(id -> !mayImportSnapshots || transaction != null && transaction.hasWritten(id))
             .collect(Collectors.toSet());
     var request =
         new CutRequest(
@@ -797,8 +767,7 @@ final class ReadValidator {
             current.tables(),
             heldShardIds,
             current.hasSeveralRounds() && !heldShardIds.isEmpty(),
-            isBrief ? current.briefHoldMillis() : current.holdMillis(),
-            isBrief);
+            current.holdMillis());
     CompletableFuture<Void> locked = CompletableFuture.allOf();
     if ((current.heldWriteMillis() > 0 || locksRowsFirst)
         && earlierWriteLocks != null
@@ -806,10 +775,7 @@ final class ReadValidator {
       createSavepoint(transaction);
       locked = earlierWriteLocks.lockRows(session, transaction).thenRun(this::restartValidation);
     }
-    cut =
-        locked
-            .thenCompose(_ -> CutCoordinator.of(client).takeCut(request))
-            .whenComplete((_, _) -> cutNanos = getElapsedNanos());
+    cut = locked.thenCompose(_ -> CutCoordinator.of(client).takeCut(request));
     if (current.exportsHeldCut()) {
       List<Integer> availableShardIds =
           shardIds.stream().filter(id -> client.getOutageNanos(id) < 0).toList();

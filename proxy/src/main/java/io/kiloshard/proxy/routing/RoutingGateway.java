@@ -281,6 +281,7 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public CompletableFuture<Result> runAtomically(
       Function<ShardGateway, CompletableFuture<Result>> body) {
+    expectWrite();
     if (getTransaction() == null) {
       Transaction implicit = getSession().createImplicitTransaction(getSettings());
       var scope = new ScopedGateway(getSession(), implicit, getSettings());
@@ -330,6 +331,11 @@ abstract class RoutingGateway implements ShardGateway {
   public boolean canSpeculate() {
     StatementState statement = getSession().getStatement();
     return statement.reads.isUnused() && !statement.readsAtTimestamp();
+  }
+
+  @Override
+  public boolean readsAtTimestamp() {
+    return getSession().getStatement().readsAtTimestamp();
   }
 
   @Override

@@ -100,6 +100,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Declares that another call will follow the next one, so that agents delay both less. */
   void expectMoreRounds();
 
+  /** Whether the attempt's queries can show an earlier state than its other calls. */
+  boolean readsAtTimestamp();
+
   /** Declares that a write or lock will follow the statement's next reads. */
   void expectWrite();
 

@@ -21,7 +21,7 @@ public final class StatementExecutor<T> {
     <T> AttemptOutcome<T> classifyError(SqlException error);
 
     /** Releases what the attempt holds outside its transaction. */
-    default void endAttempt(boolean hasCompleted) {}
+    default void endAttempt() {}
 
     /** Decides how the next attempt differs. It precedes the rollback of the last one. */
     default void planRetry(RetryReason reason) {}
@@ -74,7 +74,7 @@ public final class StatementExecutor<T> {
 
   private CompletableFuture<T> finishAttempt(
       AttemptOutcome<T> outcome, StatementSavepoint savepoint) {
-    scope.endAttempt(outcome instanceof AttemptOutcome.Completed);
+    scope.endAttempt();
     return switch (outcome) {
       case AttemptOutcome.Completed(T result) -> savepoint.release().thenApply(_ -> result);
       case AttemptOutcome.Failed(SqlException error) -> failedFuture(error);

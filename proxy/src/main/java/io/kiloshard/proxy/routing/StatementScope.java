@@ -49,9 +49,7 @@ final class StatementScope implements StatementExecutor.Scope {
   }
 
   private boolean mayUseTimestamp(@Nullable ReadPlan plan, RetryBudget budget) {
-    return session.getClient().getView().readsAtTimestamps()
-        && budget.allowsTimestampRead()
-        && !session.hasWritten()
+    return budget.allowsTimestampRead()
         && (timestampRead == null || !timestampRead.isUnsupported())
         && (plan == null || !plan.writes());
   }
@@ -77,10 +75,7 @@ final class StatementScope implements StatementExecutor.Scope {
   }
 
   @Override
-  public void endAttempt(boolean hasCompleted) {
-    if (hasCompleted && escalation.getPlan() != null && !statement.readsAtTimestamp()) {
-      statement.reads.recordHint();
-    }
+  public void endAttempt() {
     // The portals of a completed attempt keep their snapshots.
     statement.reads.releaseCut();
   }
@@ -105,13 +100,21 @@ final class StatementScope implements StatementExecutor.Scope {
     // The session tests its cancellation before it plans again.
     return reason == RetryReason.STALE_CATALOG
         ? CompletableFuture.allOf()
-        : passFences()
+        : (reason == RetryReason.TIMESTAMP_REFUSED ? awaitLaterTimestamp(budget) : passFences())
             .thenRun(
                 () -> {
                   if (statement.cancellation != null) {
                     throw statement.cancellation;
                   }
                 });
+  }
+
+  /** A shard's horizon can lie ahead of the time, and its first snapshot holder has to start. */
+  private CompletableFuture<Void> awaitLaterTimestamp(RetryBudget budget) {
+    long delayMillis = budget.computeTimestampBackoffMillis();
+    return delayMillis == 0 || !mayUseTimestamp(escalation.getPlan(), budget)
+        ? CompletableFuture.allOf()
+        : session.getClient().scheduleDelay(delayMillis);
   }
 
   /**

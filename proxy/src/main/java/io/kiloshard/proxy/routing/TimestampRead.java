@@ -1,10 +1,14 @@
 package io.kiloshard.proxy.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.transaction.Transaction;
 import java.util.concurrent.CompletableFuture;
@@ -19,16 +23,21 @@ final class TimestampRead {
   private static final long NO_AGENT_TIME = Long.MAX_VALUE;
 
   private final SessionGateway session;
-  private final TimestampMargin margin;
   private final boolean replacesCut;
 
   /** Null until the first call at the timestamp. */
   private @Nullable ReadScope scope;
 
+  /** Null from the end of the first round at the timestamp. */
+  private @Nullable TimestampMargin margin;
+
   private long proxyTime;
 
   /** The lowest upper bound of the time that an agent has read since the statement's start. */
   private long agentTime;
+
+  /** Whether some reply may lack a commit that its shard had. */
+  private boolean hasHiddenCommit;
 
   private boolean isUnsupported;
 
@@ -39,7 +48,6 @@ final class TimestampRead {
   TimestampRead(SessionGateway session, boolean replacesCut, @Nullable TimestampRead previous) {
     this.session = session;
     this.replacesCut = replacesCut;
-    margin = session.getClient().getService(TimestampMargin.class, _ -> new TimestampMargin());
     agentTime = previous == null ? NO_AGENT_TIME : previous.agentTime;
   }
 
@@ -70,35 +78,54 @@ final class TimestampRead {
     if (scope != null && isUnsupported) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
-    // One shard's current state needs no validation, unless a further call follows.
+    // One shard's current state needs no validation, unless a further call follows. A transaction
+    // that has written keeps its reads on its own backends for as long as validation accepts them.
     if (scope == null
         && !isUnsupported
-        && (replacesCut || round.shardIds.size() > 1)
-        && validator.isUnused()) {
+        && (replacesCut || round.shardIds.size() > 1 && !session.hasWritten())
+        && validator.canStartAtTimestamp(round)) {
       // The entries of a global index have no timestamps, and no planned statement selects them.
       isUnsupported =
           !effects.hasFlag(Effects.Flag.PLANNED)
               || !validator.canRepeatAttempt()
-              || !chooseTimestamp();
+              || getAdvisor().hasSuspendedShard(round.shardIds)
+              || !chooseTimestamp(call.statement());
     }
-    return scope == null ? null : CompletableFuture.completedFuture(scope);
+    if (scope == null) {
+      return null;
+    }
+    round.readsExport = true;
+    return CompletableFuture.completedFuture(scope);
   }
 
-  /** Records the upper bound of the time at which an agent received a call. */
-  void recordReply(long arrivalTime) {
-    agentTime = Math.min(agentTime, arrivalTime);
+  /** See {@link ReadScope#ofTimestamp}. */
+  void recordReply(int shardId, ShardReply.Completed reply) {
+    agentTime = Math.min(agentTime, reply.timestamp());
+    if (reply.quietNanos() != Long.MAX_VALUE) {
+      hasHiddenCommit = true;
+      getAdvisor().resumeShard(shardId);
+    }
+  }
+
+  /** Records that a shard would refuse any timestamp. */
+  void recordUnsupportedShard(int shardId) {
+    isUnsupported = true;
+    getAdvisor().suspendShard(shardId);
   }
 
   /**
-   * Must follow each round. If the proxy's counter has frozen, its timestamp can lie before commits
-   * that were acknowledged. One agent's bound at or below the timestamp rules that out.
+   * Must follow each round. If the proxy's counter has frozen, a hidden commit can have been
+   * acknowledged before the statement. One agent's bound at or below the timestamp rules that out.
    */
   void confirmTimestamp() {
-    if (scope != null && agentTime != NO_AGENT_TIME) {
+    if (margin != null && hasHiddenCommit) {
       margin.recordDelay(agentTime - proxyTime);
-      if (agentTime > scope.timestamp()) {
-        throw new ReadConflictException();
-      }
+    } else if (margin != null) {
+      margin.recordUnusedMargin();
+    }
+    margin = null;
+    if (hasHiddenCommit && agentTime > requireNonNull(scope).timestamp()) {
+      throw new ReadConflictException();
     }
   }
 
@@ -107,19 +134,35 @@ final class TimestampRead {
     return call.rowLimit() == 0
         && !(round.key instanceof CommitWatch)
         && (transaction == null
-            || transaction.equals(session.getTransaction()) && !transaction.affectsAnyRead());
+            || transaction.equals(session.getTransaction())
+                && !transaction.hasSingleSnapshot()
+                && !dependsOnWrites(transaction, call.statement().effects()));
+  }
+
+  private static boolean dependsOnWrites(Transaction transaction, Effects effects) {
+    return transaction.hasWritten()
+        && (transaction.getStagedCatalog() != null
+            || effects.hasFlag(Effects.Flag.UNBATCHABLE)
+            || effects.hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)
+            || transaction.getWrittenTables().intersects(effects.getAccessedTables()));
   }
 
   /** Returns false if the proxy has no clock. */
-  private boolean chooseTimestamp() {
+  private boolean chooseTimestamp(ShardStatement first) {
     proxyTime = session.getClient().getView().readClusterTime().latest();
     if (proxyTime == ClusterClock.UNKNOWN) {
       return false;
     }
-    long timestamp = proxyTime + margin.getNanos();
-    scope =
-        ReadScope.ofTimestamp(
-            agentTime == NO_AGENT_TIME ? timestamp : Math.max(timestamp, agentTime));
+    if (agentTime != NO_AGENT_TIME) {
+      scope = ReadScope.ofTimestamp(Math.max(proxyTime, agentTime));
+      return true;
+    }
+    margin = getAdvisor().getMargin(first);
+    scope = ReadScope.ofTimestamp(proxyTime + margin.getNanos());
     return true;
+  }
+
+  private TimestampAdvisor getAdvisor() {
+    return TimestampAdvisor.of(session.getClient());
   }
 }

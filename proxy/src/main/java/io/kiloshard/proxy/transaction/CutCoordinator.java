@@ -147,7 +147,7 @@ public final class CutCoordinator {
               attempt.cut.release();
               return attempt
                   .findSilentShards()
-                  .thenCompose(_ -> runAttempt(request.prepareRetry(), attemptIndex + 1));
+                  .thenCompose(_ -> runAttempt(request, attemptIndex + 1));
             });
   }
 

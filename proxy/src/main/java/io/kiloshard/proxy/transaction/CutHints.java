@@ -4,21 +4,15 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** What one event loop has learned about which statements need a cut. It affects only cost. */
 public final class CutHints {
   private static final int MAX_STATEMENT_COUNT = 512;
 
-  /** After this many executions on a cut, a statement tries the current state again. */
-  private static final int CUT_REUSE_COUNT = 32;
-
   /** After this many transactions on one shard, the next ones start without a cut. */
   private static final int MIN_LOCAL_TRANSACTION_COUNT = 64;
 
   private static final class Hint {
-    @Nullable ReadPlan plan;
-    int remainingCutCount;
     int localTransactionCount;
     boolean hasCrossedShards;
   }
@@ -34,18 +28,6 @@ public final class CutHints {
 
   public static CutHints of(ShardClient client) {
     return client.getService(CutHints.class, _ -> new CutHints());
-  }
-
-  /** Returns the plan with which a statement that starts with {@code first} last succeeded. */
-  public @Nullable ReadPlan findPlan(ShardStatement first) {
-    Hint hint = hints.get(first.hashCode());
-    return hint != null && hint.remainingCutCount-- > 0 ? hint.plan : null;
-  }
-
-  public void recordPlan(ShardStatement first, ReadPlan plan) {
-    Hint hint = getHint(first);
-    hint.plan = plan;
-    hint.remainingCutCount = CUT_REUSE_COUNT;
   }
 
   /** Whether REPEATABLE READ transactions that start with {@code first} have all used one shard. */

@@ -14,25 +14,17 @@ import java.util.Set;
  *     cut is a transaction's. New commits on {@code tables} wait for every cut, so that it respects
  *     their order in real time
  * @param holdMillis how long the reader may need the held shards
- * @param isBrief whether the shards hold commits only to save the cost of snapshots. {@code
- *     holdMillis} then includes the time to take the cut
  */
 public record CutRequest(
     Collection<Integer> shardIds,
     TableSet tables,
     Set<Integer> heldShardIds,
     boolean holdsAllCommits,
-    int holdMillis,
-    boolean isBrief) {
+    int holdMillis) {
 
   /** The snapshot of a REPEATABLE READ transaction. */
   public static CutRequest forTransaction(Collection<Integer> shardIds) {
-    return new CutRequest(shardIds, TableSet.ALL, Set.of(), true, 0, false);
-  }
-
-  /** A brief hold that has expired once would probably expire again. */
-  CutRequest prepareRetry() {
-    return isBrief ? new CutRequest(shardIds, tables, Set.of(), holdsAllCommits, 0, false) : this;
+    return new CutRequest(shardIds, TableSet.ALL, Set.of(), true, 0);
   }
 
   ReserveCut createReservation(int shardId, long cutId, int timeoutMillis) {
@@ -44,7 +36,7 @@ public record CutRequest(
         holdsAllCommits && (isHeld || heldShardIds.isEmpty()),
         /* ordersAllCommits= */ true,
         !isHeld,
-        (isBrief ? 0 : timeoutMillis) + (isHeld ? holdMillis : 0),
+        timeoutMillis + (isHeld ? holdMillis : 0),
         /* isSerializable= */ false,
         /* isDeferrable= */ false);
   }

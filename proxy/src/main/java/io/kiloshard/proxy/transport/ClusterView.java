@@ -42,7 +42,6 @@ public final class ClusterView {
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
   private final int agentLoopCount;
-  private final boolean readsAtTimestamps;
 
   /** The shards that some event loop has seen unavailable for longer than a restart takes. */
   final Set<Integer> stoppedShardIds = ConcurrentHashMap.newKeySet();
@@ -65,7 +64,6 @@ public final class ClusterView {
   public ClusterView(ClusterClock clock, ClusterConfig config) {
     this.clock = clock;
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
-    readsAtTimestamps = config.getBoolean(Setting.TIMESTAMP_READS);
     agentLoopCount = config.getInt(Setting.AGENT_EVENT_LOOPS);
     proxyLoopCount = config.getNodes(Role.PROXY).size() * config.getInt(Setting.PROXY_EVENT_LOOPS);
     lostAgentMillis = config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS);
@@ -116,10 +114,6 @@ public final class ClusterView {
   /** Returns how many pages the agents have left to this proxy, which then queried every shard. */
   public long getPageFallbackCount() {
     return pageFallbackCount.sum();
-  }
-
-  public boolean readsAtTimestamps() {
-    return readsAtTimestamps;
   }
 
   public TimeInterval readClusterTime() {

@@ -6,8 +6,6 @@ public enum CutReason {
   CONFLICT,
   /** The same for a statement that writes, or whose transaction has written. */
   WRITE,
-  /** A recent execution of the statement needed a cut. */
-  HINT,
   /** An earlier attempt was the victim of a deadlock. */
   DEADLOCK,
   /** The statement is too slow to hold commits between its steps. */

@@ -6,7 +6,6 @@ import static io.kiloshard.tests.harness.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.config.Role;
-import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -18,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Promise P7 with the setting timestamp_reads. */
+/** Promise P7 at a timestamp, and without a clock. */
 class TimestampReadTest {
   private static TestCluster cluster;
 
@@ -28,13 +27,7 @@ class TimestampReadTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster =
-        TestCluster.builder()
-            .withShards(3)
-            .withAgents(1)
-            .withProxies(1)
-            .withSetting(Setting.TIMESTAMP_READS, true)
-            .start();
+    cluster = TestCluster.builder().withShards(3).withAgents(1).withProxies(1).start();
   }
 
   @AfterAll

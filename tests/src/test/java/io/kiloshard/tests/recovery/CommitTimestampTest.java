@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.clock.ClusterClock;
-import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.tests.harness.LoggedCommits;
 import io.kiloshard.tests.harness.LoggedCommits.RowVersion;
@@ -69,13 +68,7 @@ class CommitTimestampTest {
 
   @Test
   void ordersCommitsAndReadsAcrossCrashesJoinsAndMoves() throws Exception {
-    startCluster(
-        TestCluster.builder()
-            .withShards(2)
-            .withAgents(2)
-            .withProxies(2)
-            .withSetting(Setting.TIMESTAMP_READS, true)
-            .start());
+    startCluster(TestCluster.builder().withShards(2).withAgents(2).withProxies(2).start());
     reader = new TimestampReader(cluster);
     checkChosenTimestamps();
     startClients();

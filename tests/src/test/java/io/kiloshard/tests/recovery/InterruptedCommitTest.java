@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.clock.ClusterClock;
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.shard.Effects;
@@ -21,9 +23,11 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.transaction.CommitCoordinator;
 import io.kiloshard.proxy.transaction.CommitPlan;
 import io.kiloshard.proxy.transport.ClusterView;
+import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
 import io.kiloshard.proxy.transport.ShardTransport;
 import io.kiloshard.tests.harness.Sql;
@@ -38,7 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -226,64 +230,51 @@ class InterruptedCommitTest {
   }
 
   @Test
-  void readOfACutWaitsForAnUnreachableDecisionShard() throws Exception {
-    requireCutForCount();
-    long earlierCutCount = readCutCount();
+  void readsAtATimestampAndOfACutWaitForAnUnreachableDecisionShard() throws Exception {
     var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
     List<TableName> tables = List.of(new TableName("public", "interrupted"));
     updateAllShards(id, new Effects(tables, tables, Set.of()));
     sendStepToAllShards(id, Step.PREPARE);
     CompletableFuture<String> read;
+    CompletableFuture<String> cutRead;
     try {
+      cutRead = readCut(tables);
       assertThat(Sql.tryExecuteSql(connection, COUNT_HELD_ROWS)).isEqualTo(SqlState.OVERLOADED);
-      assertThat(readCutCount()).isGreaterThan(earlierCutCount);
+      assertThat(cutRead.join()).isEqualTo(SqlState.OVERLOADED);
+      assertThat(client.getView().getCutCounter(CutReason.CONFLICT).sum()).isPositive();
 
       read = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(connection, COUNT_HELD_ROWS));
+      cutRead = readCut(tables);
       Thread.sleep(1000);
     } finally {
       sendStepToAllShards(id, Step.ROLLBACK_PREPARED);
     }
 
     assertThat(read.join()).isEqualTo("success");
+    assertThat(cutRead.join()).isEqualTo("success");
   }
 
-  /** After a conflict with a commit, the next executions of {@link #COUNT_HELD_ROWS} read a cut. */
-  private void requireCutForCount() throws Exception {
-    long earlierCutCount = readCutCount();
-    var isStopped = new AtomicBoolean();
-    // The cuts of the writer's proxy are not counted.
-    try (Connection writer = cluster.openConnection(1)) {
-      var writes =
-          CompletableFuture.runAsync(
-              () -> {
-                while (!isStopped.get()) {
-                  Sql.tryExecuteSql(writer, "UPDATE interrupted SET held = held");
-                }
-              });
-      try {
-        waitUntil(
-            "the query reads a cut",
+  /** {@link #client} has no clock, so a statement takes a cut after two conflicts. */
+  private CompletableFuture<String> readCut(List<TableName> tables) {
+    ShardCall call =
+        ShardCall.ofText(Access.READ, COUNT_HELD_ROWS)
+            .withEffects(new Effects(tables, List.of(), Set.of(Effects.Flag.SCANS_ROWS)));
+    var attemptCount = new AtomicInteger();
+    return runOnLoop(
             () -> {
-              for (int index = 0; index < 10; index++) {
-                countHeldRows();
-              }
-              return readCutCount() > earlierCutCount;
-            });
-      } finally {
-        isStopped.set(true);
-        writes.join();
-      }
-    }
-  }
-
-  private long readCutCount() throws Exception {
-    return cluster
-        .readMetrics("proxy-0")
-        .lines()
-        .filter(line -> line.startsWith("kiloshard_proxy_statement_cuts"))
-        .filter(line -> !line.contains("repeatable_read"))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
+              var gateway =
+                  new SessionGateway(
+                      client, new SessionSettings(cluster.getUser().name(), Map.of()), _ -> {});
+              return gateway.runStatement(
+                  () -> {
+                    if (attemptCount.incrementAndGet() <= 2) {
+                      throw new ReadConflictException();
+                    }
+                    return gateway.scatterCall(BucketSet.ALL, _ -> call);
+                  });
+            })
+        .handle(
+            (_, failure) -> failure == null ? "success" : SqlException.from(failure).getSqlState());
   }
 
   /** The step names a decision shard that never answers. */

@@ -74,6 +74,9 @@ final class ClusterSimulation {
   private long frozenCounter;
   private long freezeEndNanos;
 
+  /** Otherwise the shards with an even ID construct no snapshots, so their readers take cuts. */
+  final boolean passesAllSelfTests;
+
   private ClusterSimulation(long seed, Defect defect) {
     this.defect = defect;
     hosts = new SimulatedHosts(seed);
@@ -87,7 +90,8 @@ final class ClusterSimulation {
     faultPercent = random.nextInt(30);
     faults = Stream.of(Fault.values()).filter(_ -> random.nextBoolean()).toList();
     hasTimeSource = random.nextInt(4) > 0;
-    config = createConfig(/* readsAtTimestamps= */ random.nextBoolean());
+    passesAllSelfTests = random.nextBoolean();
+    config = createConfig();
     routing = config.createInitialRoutingTable();
     var buckets = new ArrayList<Integer>();
     for (var shard : routing.shards()) {
@@ -131,7 +135,7 @@ final class ClusterSimulation {
         () -> sampleClock(loop, clock, counter), CLOCK_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private static ClusterConfig createConfig(boolean readsAtTimestamps) {
+  private static ClusterConfig createConfig() {
     int shardCount = TestCatalog.CATALOG.shardIds().size();
     LocalTopology topology = LocalTopology.create(/* firstPort= */ 1000, PROXY_COUNT, shardCount);
     for (int index = 0; index < shardCount; index++) {
@@ -141,14 +145,7 @@ final class ClusterSimulation {
     return topology
         .createConfig(Path.of("simulation"))
         .withOverrides(
-            Map.of(
-                Setting.PIN_BUSY_EVENT_LOOPS,
-                "false",
-                Setting.BUSY_POLL_MICROS,
-                "0",
-                Setting.TIMESTAMP_READS,
-                Boolean.toString(readsAtTimestamps)),
-            Map.of());
+            Map.of(Setting.PIN_BUSY_EVENT_LOOPS, "false", Setting.BUSY_POLL_MICROS, "0"), Map.of());
   }
 
   private void runSchedule() {

@@ -352,10 +352,10 @@ final class IsolationSimulation {
         readShards(kind, shardIds.subList(0, 1), 0, startNanos);
         return;
       }
-      boolean isBrief = kind == ReadKind.HELD_CUT && random.nextBoolean();
+      boolean holdsAllShards = kind == ReadKind.HELD_CUT && random.nextBoolean();
       Set<Integer> heldShardIds =
           kind == ReadKind.HELD_CUT
-              ? Set.copyOf(isBrief ? shardIds : shardIds.subList(0, 1))
+              ? Set.copyOf(holdsAllShards ? shardIds : shardIds.subList(0, 1))
               : Set.of();
       CompletableFuture<Cut> taken =
           kind == ReadKind.TRANSACTION_CUT
@@ -366,8 +366,7 @@ final class IsolationSimulation {
                       SimulatedAgent.TABLE,
                       heldShardIds,
                       false,
-                      isBrief ? 15 : 100,
-                      isBrief));
+                      holdsAllShards ? 15 : 100));
       taken.thenAccept(
           cut ->
               readShards(kind, shardIds, cut.getId(), startNanos)

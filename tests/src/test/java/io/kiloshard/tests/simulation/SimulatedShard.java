@@ -134,7 +134,8 @@ final class SimulatedShard implements DiskWitness {
 
     @Override
     public Thread startThread(String name, Runnable task) {
-      if (name.equals("snapshot-self-test")) {
+      if (name.equals("snapshot-self-test")
+          && (simulation.passesAllSelfTests || info.id() % 2 == 1)) {
         agentLoop.execute(task);
       }
       return Thread.ofVirtual().unstarted(task);

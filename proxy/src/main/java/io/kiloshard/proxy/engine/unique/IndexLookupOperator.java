@@ -26,7 +26,7 @@ record IndexLookupOperator(IndexLookupNode node, ClaimStore store, Operator rout
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     UUID digest = computeDigest(parameters);
-    if (digest == null) {
+    if (digest == null || context.getGateway().readsAtTimestamp()) {
       return plain.execute(context, parameters);
     }
     // No shard would report a transaction that has deleted the key since an earlier step.
@@ -73,22 +73,27 @@ record IndexLookupOperator(IndexLookupNode node, ClaimStore store, Operator rout
     return routed
         .execute(context, appendShardKey(parameters, claim))
         .thenCompose(
-            result ->
-                claim.isEmpty()
-                        || provesRow(result)
-                        || !mark.equals(context.getGateway().markEffects())
-                    ? completedFuture(result)
-                    : store
-                        .readClaim(context.getGateway(), digest)
-                        .thenCompose(
-                            current ->
-                                current.equals(claim)
-                                    ? completedFuture(result)
-                                    : Results.closeAll(List.of(result))
-                                        .thenCompose(
-                                            _ ->
-                                                executeRouted(
-                                                    context, parameters, digest, current))));
+            result -> {
+              if (context.getGateway().readsAtTimestamp() && !provesRow(result)) {
+                // The claim is not that of the timestamp which a step of the routed plan chose.
+                return Results.closeAll(List.of(result))
+                    .thenCompose(_ -> plain.execute(context, parameters));
+              }
+              return claim.isEmpty()
+                      || provesRow(result)
+                      || !mark.equals(context.getGateway().markEffects())
+                  ? completedFuture(result)
+                  : store
+                      .readClaim(context.getGateway(), digest)
+                      .thenCompose(
+                          current ->
+                              current.equals(claim)
+                                  ? completedFuture(result)
+                                  : Results.closeAll(List.of(result))
+                                      .thenCompose(
+                                          _ ->
+                                              executeRouted(context, parameters, digest, current)));
+            });
   }
 
   private boolean provesRow(Result result) {
