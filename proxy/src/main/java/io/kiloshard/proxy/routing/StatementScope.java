@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -51,7 +52,11 @@ final class StatementScope implements StatementExecutor.Scope {
   private boolean mayUseTimestamp(@Nullable ReadPlan plan, RetryBudget budget) {
     return budget.allowsTimestampRead()
         && (timestampRead == null || !timestampRead.isUnsupported())
-        && (plan == null || !plan.writes());
+        && (plan == null || !plan.writes() && hasClock());
+  }
+
+  private boolean hasClock() {
+    return session.getClient().getView().readClusterTime().latest() != ClusterClock.UNKNOWN;
   }
 
   @Override
