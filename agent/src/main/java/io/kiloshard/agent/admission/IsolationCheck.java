@@ -1,5 +1,7 @@
 package io.kiloshard.agent.admission;
 
+import java.util.ArrayList;
+
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.isolation.WriteSet;
@@ -26,6 +28,8 @@ public final class IsolationCheck {
   /** The rows that a transaction's own snapshot cannot serve. Null before it is taken. */
   private @Nullable List<WriteSet> unresolvedWrites;
 
+  private final List<Runnable> snapshotReleases = new ArrayList<>(0);
+
   public IsolationCheck(ShardIsolation isolation) {
     this.isolation = isolation;
   }
@@ -35,7 +39,7 @@ public final class IsolationCheck {
     Participation participation = statement.request.transaction();
     ReadScope scope = statement.request.readScope();
     if (statement.timestampRead != null) {
-      statement.timestampRead.admitStatement(statement, action);
+      admitTimestampRead(statement, statement.timestampRead, action);
     } else if (participation != null && participation.cutId() != 0) {
       // Writes and their constraint checks act on the newest rows.
       if (adoptCut(statement, participation.cutId())) {
@@ -52,6 +56,24 @@ public final class IsolationCheck {
     } else {
       passFences(statement, true, action);
     }
+  }
+
+  /** Must be called when the transaction has ended. */
+  public void releaseSnapshots() {
+    snapshotReleases.forEach(Runnable::run);
+    snapshotReleases.clear();
+  }
+
+  private void admitTimestampRead(
+      PendingStatement statement, TimestampReads.Attempt attempt, Runnable action) {
+    attempt.admitStatement(
+        statement,
+        () -> {
+          if (statement.request.transaction() != null) {
+            snapshotReleases.add(attempt.keepSnapshot());
+          }
+          action.run();
+        });
   }
 
   private boolean adoptCut(PendingStatement statement, long cutId) {

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.ShardRequest.Participation;
+
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.TimestampHistory;
@@ -107,6 +109,7 @@ public final class TimestampReads {
     private final long arrivalTime;
     private final boolean mayReadCurrentState;
     private @Nullable Snapshot snapshot;
+    private boolean isSnapshotKept;
     private boolean isAdmitted;
     private boolean isOutdated;
 
@@ -120,9 +123,22 @@ public final class TimestampReads {
       return snapshot == null ? null : snapshot.name();
     }
 
+    /** Makes the caller release the snapshot, which a portal uses after the first reply. */
+    Runnable keepSnapshot() {
+      isSnapshotKept = true;
+      return () -> {
+        if (snapshot != null) {
+          snapshot.release().run();
+        }
+      };
+    }
+
     /** Runs {@code action}, or refuses the statement instead. */
     void admitStatement(PendingStatement statement, Runnable action) {
-      if (!history.isEnabled() || statement.mayWrite() || statement.request.transaction() != null) {
+      Participation participation = statement.request.transaction();
+      if (!history.isEnabled()
+          || statement.mayWrite()
+          || participation != null && !participation.mayBegin()) {
         refuseStatement(statement, Outcome.UNSUPPORTED);
         return;
       }
@@ -181,7 +197,9 @@ public final class TimestampReads {
       Footprint rows = statement.getFootprint();
       boolean prefersCurrentState =
           snapshots.isAvailable()
-              ? statement.isBatchable() && !history.mayHaveCommitAfter(timestamp - BUSY_NANOS, rows)
+              ? statement.isBatchable()
+                  && statement.request.transaction() == null
+                  && !history.mayHaveCommitAfter(timestamp - BUSY_NANOS, rows)
               : !history.mayHaveCommitAfter(timestamp, rows);
       if (statement.isFinished() || (mayReadCurrentState && prefersCurrentState)) {
         return CompletableFuture.allOf();
@@ -203,7 +221,7 @@ public final class TimestampReads {
 
     /** Releases the snapshot, and replaces a reply that may not be the state at the timestamp. */
     ShardReply finishAttempt(PendingStatement statement, ShardReply reply) {
-      if (snapshot != null) {
+      if (snapshot != null && !isSnapshotKept) {
         snapshot.release().run();
       }
       if (!isAdmitted || reply instanceof ShardReply.NotExecuted || statement.abortError != null) {
@@ -211,7 +229,8 @@ public final class TimestampReads {
       }
       Outcome outcome = findOutcome(statement, reply);
       countOutcome(outcome);
-      isOutdated = outcome == Outcome.OUTDATED;
+      // A transaction that has run a query can import no snapshot.
+      isOutdated = outcome == Outcome.OUTDATED && statement.request.transaction() == null;
       if (outcome != Outcome.CURRENT_STATE && outcome != Outcome.SNAPSHOT) {
         return IsolationCheck.SNAPSHOT_LOST;
       }

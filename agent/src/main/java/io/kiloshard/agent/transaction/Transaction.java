@@ -441,6 +441,7 @@ public final class Transaction extends TransactionPart {
     escrow.releaseReservations(isCommitted);
     shard.restartOnFailure(sessionLock.releaseSharedLock());
     tableDrains.endTransaction(this);
+    isolationCheck.releaseSnapshots();
     shard.writes().endTransaction(id, isCommitted);
     if (ticket != null) {
       ticket.release();
