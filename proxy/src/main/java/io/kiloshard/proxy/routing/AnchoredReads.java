@@ -71,7 +71,7 @@ final class AnchoredReads {
    *     cut that holds commits until the round has its snapshot
    */
   CompletableFuture<ReadScope> startRound(
-      ReadValidator.Round round,
+      Round round,
       TableSet tables,
       CompletableFuture<Void> earlierRounds,
       @Nullable Supplier<CompletableFuture<ReadScope>> heldCutTaker) {
@@ -90,8 +90,8 @@ final class AnchoredReads {
       anchorScope = verifyEarlierReads(exportCut(earlierRounds));
     }
     boolean hasExport = exportedCut != null && exportedTables.containsAll(tables);
-    round.readsExport = hasExport && heldCutTaker == null;
-    return round.readsExport
+    round.importsSnapshot = hasExport && heldCutTaker == null;
+    return round.importsSnapshot
         ? anchorScope
         : anchorScope.thenApply(
             exportScope -> {

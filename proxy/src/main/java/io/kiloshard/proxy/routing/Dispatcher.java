@@ -53,7 +53,7 @@ final class Dispatcher {
   private final StatementState statement;
   private final @Nullable Transaction transaction;
   private final SessionSettings settings;
-  private final ReadValidator.Round round;
+  private final Round round;
   private final RetryState retryState = new RetryState();
 
   private @Nullable ReadScope readScope;
@@ -67,7 +67,7 @@ final class Dispatcher {
       SessionSettings settings,
       @Nullable Object readKey) {
     this.session = session;
-    round = new ReadValidator.Round(readKey, transaction);
+    round = new Round(readKey, transaction);
     this.transaction = transaction;
     this.settings = settings;
     client = session.getClient();
@@ -138,7 +138,7 @@ final class Dispatcher {
 
   private boolean needsTransaction(int shardId, ShardCall call) {
     return transaction != null
-        && !round.readsExport
+        && !round.importsSnapshot
         && (call.statement().access() != Access.READ
             || round.staysInTransaction
             || transaction.affectsReads(shardId));
@@ -217,7 +217,7 @@ final class Dispatcher {
 
   private @Nullable WriteValidation prepareValidation(
       CommitOrderCheck.Read read, ShardCall call, @Nullable TargetRowCheck rowCheck) {
-    statement.reads.recordValidatedWrite(read.buckets(), call, settings);
+    statement.reads.needs.recordValidatedWrite(read.buckets(), call, settings);
     return round.canBeRejected || round.key instanceof CommitWatch
         ? new WriteValidation(
             client,

@@ -43,7 +43,7 @@ final class ReadEscalation {
   void startAttempt(ReadValidator reads) {
     attemptCount++;
     if (previousReads != null) {
-      reads.adoptLocks(previousReads);
+      reads.needs.adoptNeeds(previousReads.needs);
     }
     previousReads = reads;
     reads.enableRepetition();
@@ -51,7 +51,7 @@ final class ReadEscalation {
     checksOrder = true;
     if (isAnchored) {
       reads.anchorReads(
-          reads.needsTransaction && !busyTables.isEmpty() ? busyTables : TableSet.ALL,
+          reads.needs.needsTransaction && !busyTables.isEmpty() ? busyTables : TableSet.ALL,
           alwaysExportsCut);
     }
   }
@@ -83,14 +83,14 @@ final class ReadEscalation {
       // Each attempt finds one more table, and an exported cut holds commits for only a round trip.
       plan = plan.withTables(TableSet.ALL);
     } else if (widenedCutCount > 1 && plan.tables().equals(TableSet.ALL)) {
-      plan = plan.withTables(reads.getTables());
+      plan = plan.withTables(reads.readSet.getTables());
     }
     boolean hasNewBusyTable = !busyTables.containsAll(reads.conflictTables);
     busyTables = busyTables.union(reads.conflictTables);
     if (isAnchored) {
       // Two rounds that cannot share an exported snapshot have busy rows.
       boolean isFailure =
-          !hasNewBusyTable && reads.needsTransaction && !reads.hasTableOutsidePlan();
+          !hasNewBusyTable && reads.needs.needsTransaction && !reads.hasTableOutsidePlan();
       hasAnchorFailed |= isFailure;
       if (isFailure && reads.hasExportedAnchor() && !reads.fitsMaxHold()) {
         // No exact way remains, and every further attempt would fail beside steady writes.

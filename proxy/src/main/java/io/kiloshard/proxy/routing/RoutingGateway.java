@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -48,7 +49,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ScatterGateway asOneRead() {
-    return ReadValidator.UNVALIDATED_KEY.equals(getReadKey())
+    return Round.UNVALIDATED_KEY.equals(getReadKey())
         ? this
         : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
   }
@@ -56,7 +57,7 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public ShardGateway withoutValidation() {
     return new ScopedGateway(
-        getSession(), getTransaction(), getSettings(), ReadValidator.UNVALIDATED_KEY);
+        getSession(), getTransaction(), getSettings(), Round.UNVALIDATED_KEY);
   }
 
   @Override
@@ -258,7 +259,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public void restrictToPartition(long partitionHash) {
-    getSession().getStatement().reads.restrictToPartition(getReadKey(), partitionHash);
+    getSession().getStatement().reads.readSet.restrictToPartition(getReadKey(), partitionHash);
   }
 
   @Override
@@ -345,17 +346,23 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public void requestRepetition() {
-    getSession().getStatement().reads.requestRepetition();
+    ReadValidator reads = getSession().getStatement().reads;
+    if (reads.canRepeatAttempt() && reads.needs.tryConsumeRepetition()) {
+      throw new ReadConflictException();
+    }
   }
 
   @Override
   public void validateNextLock() {
-    getSession().getStatement().reads.validateNextLock();
+    ReadValidator reads = getSession().getStatement().reads;
+    if (reads.canRepeatAttempt()) {
+      reads.steps.setScannedUnlockedRows(true);
+    }
   }
 
   @Override
   public void supersedeReads() {
-    getSession().getStatement().reads.supersedeRounds();
+    getSession().getStatement().reads.readSet.supersedeRounds();
   }
 
   @Override
@@ -365,12 +372,13 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public boolean maySkipKeyLocks() {
-    return getSession().getStatement().reads.maySkipKeyLocks();
+    ReadValidator reads = getSession().getStatement().reads;
+    return !reads.needs.locksExistingKeys && reads.canRepeatAttempt();
   }
 
   @Override
   public void requireKeyLocks() {
-    getSession().getStatement().reads.requireKeyLocks();
+    getSession().getStatement().reads.needs.locksExistingKeys = true;
   }
 
   @Override
@@ -380,12 +388,12 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public void separateSteps() {
-    getSession().getStatement().reads.separateSteps();
+    getSession().getStatement().reads.steps.separateSteps();
   }
 
   @Override
   public void finishStep() {
-    getSession().getStatement().reads.finishStep();
+    getSession().getStatement().reads.steps.finishStep();
   }
 
   @Override

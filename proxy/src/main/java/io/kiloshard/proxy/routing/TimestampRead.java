@@ -9,7 +9,7 @@ import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.StepKind;
 import io.kiloshard.proxy.transaction.Transaction;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -67,14 +67,13 @@ final class TimestampRead {
 
   /** Returns null if {@code call} is left to {@code validator}. */
   @Nullable CompletableFuture<ReadScope> admitCall(
-      ReadValidator validator, ReadValidator.Round round, ShardCall call) {
+      ReadValidator validator, Round round, ShardCall call) {
     Effects effects = call.statement().effects();
-    boolean isRead = call.statement().access() == Access.READ;
-    if (round.key.equals(ReadValidator.UNVALIDATED_KEY)
-        || isRead && (call.isWholeStatement() || !effects.hasFlag(Effects.Flag.SCANS_ROWS))) {
+    StepKind kind = StepKind.of(call);
+    if (round.key.equals(Round.UNVALIDATED_KEY) || kind == StepKind.INDEPENDENT_READ) {
       return null;
     }
-    isUnsupported |= !isRead || !runsOutsideTransaction(round, call);
+    isUnsupported |= kind.writes() || !runsOutsideTransaction(round, call);
     if (scope != null && isUnsupported) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
@@ -82,7 +81,7 @@ final class TimestampRead {
     // that has written keeps its reads on its own backends for as long as validation accepts them.
     if (scope == null
         && !isUnsupported
-        && (replacesCut || round.shardIds.size() > 1 && !session.hasWritten())
+        && (replacesCut || round.isScatter() && !session.hasWritten())
         && validator.canStartAtTimestamp(round)) {
       // The entries of a global index have no timestamps, and no planned statement selects them.
       isUnsupported =
@@ -94,7 +93,7 @@ final class TimestampRead {
     if (scope == null) {
       return null;
     }
-    round.readsExport = true;
+    round.importsSnapshot = true;
     return CompletableFuture.completedFuture(scope);
   }
 
@@ -129,7 +128,7 @@ final class TimestampRead {
     }
   }
 
-  private boolean runsOutsideTransaction(ReadValidator.Round round, ShardCall call) {
+  private boolean runsOutsideTransaction(Round round, ShardCall call) {
     Transaction transaction = round.transaction;
     return call.rowLimit() == 0
         && !(round.key instanceof CommitWatch)
