@@ -1,7 +1,5 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.shard.ShardRequest.Participation;
-
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.TimestampHistory;
@@ -15,6 +13,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.micrometer.core.instrument.Counter;
 import java.util.EnumMap;
 import java.util.Locale;

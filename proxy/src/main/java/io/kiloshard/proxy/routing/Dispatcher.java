@@ -92,18 +92,10 @@ final class Dispatcher {
     round.end.complete(null);
   }
 
-  /**
-   * Fails {@code results}, which are all of the gateway call, if their timestamp may be too low.
-   */
-  <T> CompletableFuture<T> confirmTimestamp(CompletableFuture<T> results) {
+  /** Must follow all replies of the gateway call. Returns false if their timestamp is too low. */
+  boolean confirmTimestamp() {
     TimestampRead timestampRead = statement.timestampRead;
-    return timestampRead == null || !hasTimestamp()
-        ? results
-        : results.thenApply(
-            value -> {
-              timestampRead.confirmTimestamp();
-              return value;
-            });
+    return timestampRead == null || !hasTimestamp() || timestampRead.confirmTimestamp();
   }
 
   private boolean hasTimestamp() {
@@ -146,13 +138,9 @@ final class Dispatcher {
 
   private CompletableFuture<Optional<Result>> executeWithPortal(
       int shardId, BucketSet buckets, ShardCall call) {
-    if (hasTimestamp()) {
-      statement.excludeTimestamps();
-      return CompletableFuture.failedFuture(new ReadConflictException());
-    }
-    // A backend that imports a cut's snapshot cannot run the transaction's later statements.
-    boolean readsCut = readScope != null && readScope.cutId() != 0;
-    if (readsCut ? needsTransaction(shardId, call) : transaction != null) {
+    // A backend that imports a snapshot cannot run the transaction's later statements.
+    boolean mayImport = hasTimestamp() || readScope != null && readScope.cutId() != 0;
+    if (mayImport ? needsTransaction(shardId, call) : transaction != null) {
       return executeIn(transaction, shardId, buckets, call);
     }
     Transaction implicit = session.createImplicitTransaction(settings);
@@ -347,7 +335,7 @@ final class Dispatcher {
     }
     if (statement.timestampRead != null && hasTimestamp()) {
       statement.timestampRead.recordReply(read.shardId(), reply);
-      return CompletableFuture.completedFuture(true);
+      return CompletableFuture.completedFuture(!round.shardIds.isEmpty() || confirmTimestamp());
     }
     CompletableFuture<Boolean> verdict =
         statement.reads.acceptsReply(round, reply.quietNanos())

@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -56,8 +56,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ShardGateway withoutValidation() {
-    return new ScopedGateway(
-        getSession(), getTransaction(), getSettings(), Round.UNVALIDATED_KEY);
+    return new ScopedGateway(getSession(), getTransaction(), getSettings(), Round.UNVALIDATED_KEY);
   }
 
   @Override
@@ -178,13 +177,12 @@ abstract class RoutingGateway implements ShardGateway {
         && call.statement().effects().hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)) {
       // The test follows each redirect, which can reveal a move of the home bucket.
       Dispatcher dispatcher = createDispatcher();
-      return dispatcher.confirmTimestamp(
-          repeatUntilExecuted(
-                  () ->
-                      usesFormerHomeShard() && getSession().readsOnlyDefinitions()
-                          ? dispatcher.tryExecute(getHomeShardId(), BucketSet.EMPTY, call)
-                          : dispatcher.tryExecute(findOwner(bucket), BucketSet.of(bucket), call))
-              .whenComplete((_, _) -> dispatcher.finishRound()));
+      return repeatUntilExecuted(
+              () ->
+                  usesFormerHomeShard() && getSession().readsOnlyDefinitions()
+                      ? dispatcher.tryExecute(getHomeShardId(), BucketSet.EMPTY, call)
+                      : dispatcher.tryExecute(findOwner(bucket), BucketSet.of(bucket), call))
+          .whenComplete((_, _) -> dispatcher.finishRound());
     }
     return executeOn(() -> getRouting().getOwner(bucket), BucketSet.of(bucket), call);
   }
@@ -222,9 +220,8 @@ abstract class RoutingGateway implements ShardGateway {
   private CompletableFuture<Result> executeOn(
       IntSupplier router, BucketSet buckets, ShardCall call) {
     Dispatcher dispatcher = createDispatcher();
-    return dispatcher.confirmTimestamp(
-        repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call))
-            .whenComplete((_, _) -> dispatcher.finishRound()));
+    return repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call))
+        .whenComplete((_, _) -> dispatcher.finishRound());
   }
 
   private static <T> CompletableFuture<T> repeatUntilExecuted(
@@ -241,9 +238,7 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public CompletableFuture<List<ShardResult>> scatterCall(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
-    Dispatcher dispatcher = createDispatcher();
-    return dispatcher.confirmTimestamp(
-        Scatter.run(getClient().getView(), dispatcher, buckets, callFactory));
+    return Scatter.run(getClient().getView(), createDispatcher(), buckets, callFactory);
   }
 
   @Override

@@ -95,7 +95,8 @@ final class Scatter {
       return;
     }
     dispatcher.finishRound();
-    SqlException failure = error;
+    SqlException failure =
+        error != null || dispatcher.confirmTimestamp() ? error : new ReadConflictException();
     if (failure == null) {
       completion.complete(results);
       return;

@@ -98,7 +98,7 @@ final class StatementCut {
     WritePattern pattern = reads.getWritePattern();
     return (cut != null || !writes && exportedCut != null)
         && (!pattern.includes(WritePattern.WRITE_AFTER_WRITE) || plan.heldWriteMillis() > 0)
-        && plan.tables().containsAll(reads.readSet.getTables())
+        && plan.tables().containsAll(reads.getTables())
         && (reads.getRoundCount() == 1 || plan.hasSeveralRounds())
         && (!writes || plan.writes())
         && (!pattern.includes(WritePattern.READ_AFTER_WRITE) || plan.readsAfterWrite());
@@ -123,7 +123,9 @@ final class StatementCut {
         source == null ? completedFuture(0L) : source.thenApply(Cut::getId), (_, id) -> id);
   }
 
-  /** A slow write probably waits for a held commit. The later rounds then read the current state. */
+  /**
+   * A slow write probably waits for a held commit. The later rounds then read the current state.
+   */
   void limitWriteDuration(Round write, Runnable releaseAll) {
     if (cut == null || plan == null || plan.heldWriteMillis() == 0) {
       return;

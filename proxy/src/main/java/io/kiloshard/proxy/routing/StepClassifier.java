@@ -16,7 +16,9 @@ final class StepClassifier {
   /** What the replies of a step are checked against. */
   enum Validation {
     NONE,
-    /** Nothing, as long as it finds its one row. That stays as it is, so the statement can begin. */
+    /**
+     * Nothing, as long as it finds its one row. That stays as it is, so the statement can begin.
+     */
     KEYED_ROW,
     /** The step's own replies from other shards. */
     OWN_SHARDS,
@@ -117,7 +119,7 @@ final class StepClassifier {
         !reads.isEmpty()
             && !hasWritten
             && !hasScannedUnlockedRows
-            && targetTables.containsAll(reads.readSet.getTables());
+            && targetTables.containsAll(reads.getTables());
     return targetTables.intersects(lockedTables) || followsCandidates && !round.isScatter();
   }
 

@@ -116,21 +116,20 @@ final class TimestampRead {
    * Must follow each round. If the proxy's counter has frozen, a hidden commit can have been
    * acknowledged before the statement. One agent's bound at or below the timestamp rules that out.
    */
-  void confirmTimestamp() {
+  boolean confirmTimestamp() {
     if (margin != null && hasHiddenCommit) {
       margin.recordDelay(agentTime - proxyTime);
     } else if (margin != null) {
       margin.recordUnusedMargin();
     }
     margin = null;
-    if (hasHiddenCommit && agentTime > requireNonNull(scope).timestamp()) {
-      throw new ReadConflictException();
-    }
+    return !hasHiddenCommit || agentTime <= requireNonNull(scope).timestamp();
   }
 
   private boolean runsOutsideTransaction(Round round, ShardCall call) {
     Transaction transaction = round.transaction;
-    return call.rowLimit() == 0
+    // The rows of a cursor with a fetch size can depend on the later state of its transaction.
+    return (call.rowLimit() == 0 || call.exchange() != null)
         && !(round.key instanceof CommitWatch)
         && (transaction == null
             || transaction.equals(session.getTransaction())

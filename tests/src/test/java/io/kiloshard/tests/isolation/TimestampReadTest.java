@@ -2,7 +2,8 @@ package io.kiloshard.tests.isolation;
 
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
-import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.isolation.BalanceQueries.assertZeroTotal;
+import static io.kiloshard.tests.isolation.BalanceQueries.countCuts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.config.Role;
@@ -15,9 +16,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Promise P7 at a timestamp, and without a clock. */
+/** Promise P7 for statements that read at a timestamp. */
 class TimestampReadTest {
   private static TestCluster cluster;
 
@@ -27,7 +28,7 @@ class TimestampReadTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().withShards(3).withAgents(1).withProxies(1).start();
+    cluster = BalanceQueries.startCluster();
   }
 
   @AfterAll
@@ -37,15 +38,8 @@ class TimestampReadTest {
 
   /** An overloaded host can lose its clock, so one series of reads without a cut is enough. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT sum(balance) FROM accounts",
-        "SELECT balance FROM accounts",
-        "SELECT balance FROM accounts ORDER BY balance, id LIMIT 100",
-        "SELECT a.balance FROM accounts a JOIN savings s ON s.id + 0 = a.id + s.visits",
-        "SELECT sum(balance) FROM accounts GROUP BY id % 2"
-      })
-  void querySeesWholeTransfersWithoutACut(String query) throws Exception {
+  @MethodSource(BalanceQueries.SOURCE)
+  void querySeesWholeTransfersWithoutACut(String script) throws Exception {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
     double cutCount;
     double snapshotCount;
@@ -53,27 +47,19 @@ class TimestampReadTest {
       assertThat(deadlineNanos - System.nanoTime())
           .as("time left for reads without a cut")
           .isPositive();
-      cutCount = countCuts();
+      cutCount = countCuts(cluster);
       snapshotCount = countSnapshotReads();
       bank.runBeside(
-          bank::transferBetweenAccounts,
-          30,
-          connection -> assertThat(sumRows(connection, query)).isZero());
-    } while (countCuts() > cutCount || countSnapshotReads() == snapshotCount);
+          bank::transferBetweenAccounts, 30, connection -> assertZeroTotal(connection, script));
+    } while (countCuts(cluster) > cutCount || countSnapshotReads() == snapshotCount);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        // Each shard's result needs a portal.
-        "SELECT balance, repeat('x', 500000) FROM accounts",
-        "WITH total AS (SELECT sum(balance) AS amount FROM accounts) UPDATE savings SET visits = amount FROM total RETURNING visits"
-      })
-  void unsupportedStatementSeesWholeTransfers(String sql) throws Exception {
+  @Test
+  void writeAfterAQuerySeesWholeTransfers() throws Exception {
+    String sql =
+        "WITH total AS (SELECT sum(balance) AS amount FROM accounts) UPDATE savings SET visits = amount FROM total RETURNING visits";
     bank.runBeside(
-        bank::transferBetweenAccounts,
-        10,
-        connection -> assertThat(sumRows(connection, sql)).isZero());
+        bank::transferBetweenAccounts, 10, connection -> assertZeroTotal(connection, sql));
   }
 
   @Test
@@ -90,16 +76,6 @@ class TimestampReadTest {
         assertThat(queryLong(reader, selectTotal)).isEqualTo(total);
       }
     }
-  }
-
-  private static long sumRows(Connection connection, String sql) throws SQLException {
-    return queryRows(connection, sql).stream()
-        .mapToLong(row -> Long.parseLong(row.getFirst()))
-        .sum();
-  }
-
-  private static double countCuts() throws IOException, InterruptedException {
-    return cluster.sumMetric(Role.PROXY, "kiloshard_proxy_statement_cuts_total");
   }
 
   private static double countSnapshotReads() throws IOException, InterruptedException {
