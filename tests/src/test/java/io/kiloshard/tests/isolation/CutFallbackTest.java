@@ -1,6 +1,6 @@
 package io.kiloshard.tests.isolation;
 
-import static io.kiloshard.tests.harness.Polling.waitUntil;
+import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.isolation.BalanceQueries.assertZeroTotal;
 import static io.kiloshard.tests.isolation.BalanceQueries.countCuts;
 import static org.assertj.core.api.Assertions.assertThat;
