@@ -8,12 +8,12 @@ import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots.Snapshot;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
-import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.micrometer.core.instrument.Counter;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -63,11 +63,9 @@ public final class TimestampReads {
     agentClock = runtime.getAgent().getClock(runtime.getEventLoop());
     history = shard.isolation().getTimestampHistory();
     snapshots = new ConstructedSnapshots(runtime, shard.pool(), shard.isolation());
-    if (runtime.getAgent().getConfig().getBoolean(Setting.TIMESTAMP_READS)) {
-      history.enable();
-      runtime.startThread("snapshot-self-test", snapshots::runSelfTest);
-      shard.metrics().addGauge("constructs.snapshots", () -> snapshots.isAvailable() ? 1 : 0);
-    }
+    history.enable();
+    runtime.startThread("snapshot-self-test", snapshots::runSelfTest);
+    shard.metrics().addGauge("constructs.snapshots", () -> snapshots.isAvailable() ? 1 : 0);
   }
 
   /** Runs a read through {@code executor}, which must give its statement the {@link Attempt}. */
@@ -107,6 +105,7 @@ public final class TimestampReads {
     private final long arrivalTime;
     private final boolean mayReadCurrentState;
     private @Nullable Snapshot snapshot;
+    private boolean isSnapshotKept;
     private boolean isAdmitted;
     private boolean isOutdated;
 
@@ -120,9 +119,22 @@ public final class TimestampReads {
       return snapshot == null ? null : snapshot.name();
     }
 
+    /** Makes the caller release the snapshot, which a portal uses after the first reply. */
+    Runnable keepSnapshot() {
+      isSnapshotKept = true;
+      return () -> {
+        if (snapshot != null) {
+          snapshot.release().run();
+        }
+      };
+    }
+
     /** Runs {@code action}, or refuses the statement instead. */
     void admitStatement(PendingStatement statement, Runnable action) {
-      if (!history.isEnabled() || statement.mayWrite() || statement.request.transaction() != null) {
+      Participation participation = statement.request.transaction();
+      if (!history.isEnabled()
+          || statement.mayWrite()
+          || participation != null && !participation.mayBegin()) {
         refuseStatement(statement, Outcome.UNSUPPORTED);
         return;
       }
@@ -181,7 +193,9 @@ public final class TimestampReads {
       Footprint rows = statement.getFootprint();
       boolean prefersCurrentState =
           snapshots.isAvailable()
-              ? statement.isBatchable() && !history.mayHaveCommitAfter(timestamp - BUSY_NANOS, rows)
+              ? statement.isBatchable()
+                  && statement.request.transaction() == null
+                  && !history.mayHaveCommitAfter(timestamp - BUSY_NANOS, rows)
               : !history.mayHaveCommitAfter(timestamp, rows);
       if (statement.isFinished() || (mayReadCurrentState && prefersCurrentState)) {
         return CompletableFuture.allOf();
@@ -203,7 +217,7 @@ public final class TimestampReads {
 
     /** Releases the snapshot, and replaces a reply that may not be the state at the timestamp. */
     ShardReply finishAttempt(PendingStatement statement, ShardReply reply) {
-      if (snapshot != null) {
+      if (snapshot != null && !isSnapshotKept) {
         snapshot.release().run();
       }
       if (!isAdmitted || reply instanceof ShardReply.NotExecuted || statement.abortError != null) {
@@ -211,12 +225,15 @@ public final class TimestampReads {
       }
       Outcome outcome = findOutcome(statement, reply);
       countOutcome(outcome);
-      isOutdated = outcome == Outcome.OUTDATED;
+      // A transaction that has run a query can import no snapshot.
+      isOutdated = outcome == Outcome.OUTDATED && statement.request.transaction() == null;
       if (outcome != Outcome.CURRENT_STATE && outcome != Outcome.SNAPSHOT) {
         return IsolationCheck.SNAPSHOT_LOST;
       }
+      boolean hidesCommit =
+          snapshot != null || shard.isolation().hasFence(statement.getFootprint());
       return reply instanceof Completed completed
-          ? completed.withQuietNanos(Long.MAX_VALUE).withTimestamp(arrivalTime)
+          ? completed.withQuietNanos(hidesCommit ? 0 : Long.MAX_VALUE).withTimestamp(arrivalTime)
           : reply;
     }
 
@@ -240,7 +257,13 @@ public final class TimestampReads {
     private CompletableFuture<Void> refuseStatement(PendingStatement statement, Outcome outcome) {
       if (!statement.isFinished()) {
         countOutcome(outcome);
-        statement.completeWithReply(IsolationCheck.SNAPSHOT_LOST);
+        boolean isLasting =
+            arrivalTime == ClusterClock.UNKNOWN
+                || outcome == Outcome.NO_SNAPSHOT && !snapshots.isAvailable();
+        statement.completeWithReply(
+            isLasting
+                ? new ShardReply.NotExecuted(ShardReply.Reason.NO_TIMESTAMP_READS)
+                : IsolationCheck.SNAPSHOT_LOST);
       }
       return CompletableFuture.allOf();
     }
