@@ -95,11 +95,9 @@ public final class CommitPipeline {
   /** Prepares a transaction block. A {@link Failed} reply means a rollback. */
   public CompletableFuture<ShardReply> prepare(
       OpenTransaction transaction, PreparedName name, WriteSet writes) {
-    var commands = new ArrayList<Command>(3);
-    PreparedFootprints.createCommand(writes.listFootprints()).ifPresent(commands::add);
     Command record = CommitRecords.createPrepareRecord(name);
-    commands.add(record);
-    commands.add(Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"));
+    List<Command> commands =
+        List.of(record, Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"));
     return runLastExchange(transaction, commands)
         .thenApply(
             error -> {

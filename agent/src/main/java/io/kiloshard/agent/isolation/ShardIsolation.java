@@ -193,8 +193,7 @@ public final class ShardIsolation {
         .thenCompose(
             _ -> {
               long proposal = clock.issueTimestamp();
-              var name =
-                  new PreparedName(request.transactionId(), request.decisionShardIds(), proposal);
+              PreparedName name = PreparedFootprints.createName(request, proposal, writes);
               Fence fence = addFence(name, writes, request.remoteTables());
               return (name.isOneRound()
                       ? cuts.awaitTurn(writes, fence.remoteTables, proposal)

@@ -1,7 +1,7 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.agent.commit.PreparedFootprints;
 import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.PreparedFootprints;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -12,7 +12,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param lockedTables all that they have written or locked, and the tables of which those are
  *     partitions
  */
-public record InheritedTransactions(
-    List<PreparedName> names,
-    TableSet lockedTables,
-    Map<PreparedName, List<Footprint>> footprintsByName) {
+public record InheritedTransactions(List<PreparedName> names, TableSet lockedTables) {
   private static final String SELECT_LOCKED_TABLES =
       """
       SELECT DISTINCT n.nspname, c.relname
@@ -53,7 +49,7 @@ public record InheritedTransactions(
 
   /** Returns the rows that the transaction {@code name} may have written or locked. */
   public List<Footprint> listFootprints(PreparedName name) {
-    return footprintsByName.getOrDefault(name, List.of(Footprint.ofTables(lockedTables)));
+    return PreparedFootprints.decodeFootprints(name, lockedTables);
   }
 
   public static InheritedTransactions load(Connection connection) throws SQLException {
@@ -72,8 +68,6 @@ public record InheritedTransactions(
         tables.add(new TableName(rows.getString(1), rows.getString(2)));
       }
     }
-    TableSet lockedTables = TableSet.of(tables).union(TableSet.OTHER_LOCKS);
-    return new InheritedTransactions(
-        names, lockedTables, PreparedFootprints.load(connection, lockedTables));
+    return new InheritedTransactions(names, TableSet.of(tables).union(TableSet.OTHER_LOCKS));
   }
 }

@@ -2,6 +2,7 @@ package io.kiloshard.core.shard;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,9 +14,13 @@ import java.util.stream.Collectors;
  * @param decisionShardIds either one shard, whose COMMIT is the commit point, or all shards of a
  *     one-round commit, which has committed once each of them has prepared
  * @param proposal the lowest timestamp at which the part may commit
+ * @param footprint the part's written keys and buckets in URL-safe Base64, or empty if unknown
  */
 public record PreparedName(
-    TransactionId transactionId, List<Integer> decisionShardIds, long proposal) {
+    TransactionId transactionId, List<Integer> decisionShardIds, long proposal, String footprint) {
+  /** PostgreSQL's limit for the name of a prepared transaction, in bytes. */
+  public static final int MAX_LENGTH = 199;
+
   /**
    * The proposal and the commit timestamp of a transaction that was prepared under format version
    * 1, which has neither. It precedes every issued timestamp.
@@ -24,7 +29,12 @@ public record PreparedName(
 
   private static final Pattern PATTERN =
       Pattern.compile(
-          "kiloshard[12]:([0-9a-f]{32}):([0-9]{1,9}(?:,[0-9]{1,9})*)(?::([12]?[0-9]{1,18}))?");
+          "kiloshard[12]:([0-9a-f]{32}):([0-9]{1,9}(?:,[0-9]{1,9})*)"
+              + "(?::([12]?[0-9]{1,18})(?::([A-Za-z0-9_-]+))?)?");
+
+  public PreparedName(TransactionId transactionId, List<Integer> decisionShardIds, long proposal) {
+    this(transactionId, decisionShardIds, proposal, "");
+  }
 
   /** Returns nothing for a transaction that Kiloshard did not prepare. */
   public static Optional<PreparedName> parse(String name) {
@@ -36,7 +46,8 @@ public record PreparedName(
             new PreparedName(
                 TransactionId.parse(matcher.group(1)),
                 Arrays.stream(matcher.group(2).split(",")).map(Integer::valueOf).toList(),
-                matcher.group(3) == null ? VERSION_1_TIMESTAMP : Long.parseLong(matcher.group(3))))
+                matcher.group(3) == null ? VERSION_1_TIMESTAMP : Long.parseLong(matcher.group(3)),
+ Objects.requireNonNullElse(matcher.group(4), "")))
         .filter(parsed -> parsed.toString().equals(name));
   }
 
@@ -51,6 +62,6 @@ public record PreparedName(
         decisionShardIds.stream().map(String::valueOf).collect(Collectors.joining(","));
     return proposal == VERSION_1_TIMESTAMP
         ? "kiloshard1:" + transactionId + ":" + shardIds
-        : "kiloshard2:" + transactionId + ":" + shardIds + ":" + proposal;
+        : "kiloshard2:" + transactionId + ":" + shardIds + ":" + proposal + (footprint.isEmpty() ? "" : ":" + footprint);
   }
 }

@@ -71,8 +71,8 @@ final class ActivationQueries {
     if (sql.startsWith("SELECT DISTINCT n.nspname, c.relname")) {
       return Workload.TABLES.stream().map(table -> List.of(table.schema(), table.name())).toList();
     }
-    // No function exists, and a prepared transaction without footprints may have written any row.
-    if (sql.contains("pg_catalog.pg_proc") || sql.startsWith("WITH locks AS")) {
+    // No function exists.
+    if (sql.contains("pg_catalog.pg_proc")) {
       return List.of();
     }
     return List.of(answerSelfTest(sql));

@@ -260,8 +260,7 @@ final class SqlInterpreter {
       (sql.endsWith("true)") ? localSettings : sessionSettings)
           .put(parameters.get(0), parameters.get(1));
     } else if (!sql.equals("SELECT")
-        && !sql.contains("write_wal()")
-        && !sql.contains("pg_try_advisory_xact_lock_shared(")) {
+        && !sql.contains("write_wal()")) {
       throw new UnsupportedOperationException("unknown query: " + sql);
     }
     return QueryResult.ofRow();
