@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param increments empty unless the statement does nothing but assign each of these terms to its
  *     escrow column, if all {@code guards} hold
  * @param lockQuery null if only the statement itself can tell whether it waits
+ * @param escrowCandidates the columns that must be declared with {@code escrow} for the statement
+ *     to have increments, or none if no declaration gives it any
  */
 public record RowTarget(
     TableName table,
@@ -21,7 +23,8 @@ public record RowTarget(
     List<KeyOperand> keyValues,
     List<Term> increments,
     List<Guard> guards,
-    @Nullable LockQuery lockQuery) {
+    @Nullable LockQuery lockQuery,
+ List<String> escrowCandidates) {
   public static final String NO_INDEX = "";
 
   /**
@@ -37,11 +40,15 @@ public record RowTarget(
       List<KeyOperand> keyValues,
       List<Term> increments,
       List<Guard> guards) {
-    this(table, indexName, keyValues, increments, guards, null);
+    this(table, indexName, keyValues, increments, guards, null, List.of());
   }
 
   public RowTarget withLockQuery(@Nullable LockQuery query) {
-    return new RowTarget(table, indexName, keyValues, increments, guards, query);
+    return new RowTarget(table, indexName, keyValues, increments, guards, query, escrowCandidates);
+  }
+
+  public RowTarget withEscrowCandidates(List<String> columns) {
+    return new RowTarget(table, indexName, keyValues, increments, guards, lockQuery, columns);
   }
 
   /** The value of an escrow column, plus or minus {@code amount}. */
@@ -94,7 +101,7 @@ public record RowTarget(
       renumbered.add(
           new KeyOperand(key.columnTypeOid(), new Operand(key.value().constant(), index)));
     }
-    var target = new RowTarget(table, indexName, renumbered, List.of(), List.of());
+    var target = new RowTarget(table, indexName, renumbered, List.of(), List.of(), null, escrowCandidates);
     return lockQuery == null || !sources.containsAll(lockQuery.parameterIndexes())
         ? target
         : target.withLockQuery(

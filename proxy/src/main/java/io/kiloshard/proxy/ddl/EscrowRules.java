@@ -71,11 +71,7 @@ final class EscrowRules {
       return;
     }
     String name = table.escrowColumns().getFirst().name();
-    if (table.kind() == Table.Kind.REFERENCE
-        || table.hasTrait(Table.Trait.PARTITIONED)
-        || table.hasTrait(Table.Trait.PARTITION)
-        || table.hasTrait(Table.Trait.TRIGGERS)
-        || !table.globalIndexes().isEmpty()) {
+    if (!EscrowColumn.isSupportedIn(table)) {
       throw createError(
           name, "in a reference or partitioned table, or with a trigger or a global index");
     }
@@ -138,8 +134,7 @@ final class EscrowRules {
 
   private static EscrowColumn defineColumn(Relation relation, Relation.Attribute attribute) {
     Column column = attribute.column();
-    if (!ValueDecoder.isInteger(column.typeOid())
-        || column.generation() != Column.Generation.NONE) {
+    if (!EscrowColumn.isSupportedFor(column)) {
       throw createError(column.name(), "unless it is a plain smallint, integer or bigint column");
     }
     if (relation.constrainedNumbers().contains(attribute.number())) {

@@ -1,5 +1,7 @@
 package io.kiloshard.sql.analysis;
 
+import java.util.stream.Stream;
+import io.kiloshard.core.catalog.EscrowColumn;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
@@ -23,8 +25,32 @@ import org.jspecify.annotations.Nullable;
 public record Increments(Analysis analysis, Table table, int[] parameterTypes) {
   private static final RowTarget.Operand ZERO = RowTarget.Operand.ofConstant("0");
 
-  /** Returns {@code target} with the statement's increments, if it has that form. */
+  /** Returns {@code target} with the statement's increments or escrow candidates, if it has any. */
   public RowTarget extendTarget(RowTarget target) {
+    RowTarget extended = addIncrements(target);
+    List<String> undeclared =
+        Stream.concat(extended.increments().stream(), extended.guards().stream().map(Guard::term))
+            .map(Term::column)
+            .distinct()
+            .filter(name -> table.escrowColumns().stream().noneMatch(column -> column.name().equals(name)))
+            .toList();
+    if (undeclared.isEmpty()) {
+      return extended;
+    }
+    return EscrowColumn.isSupportedIn(table) && undeclared.stream().noneMatch(this::isInKey)
+        ? target.withEscrowCandidates(undeclared)
+        : target;
+  }
+
+  private boolean isInKey(String columnName) {
+    return columnName.equals(table.shardKey())
+        || table.indexes().stream()
+            .anyMatch(index -> index.unique() && index.getColumnNames().contains(columnName))
+        || table.foreignKeys().stream().anyMatch(key -> key.columns().contains(columnName));
+  }
+
+  /** Treats every plain integer column as an escrow column. */
+  private RowTarget addIncrements(RowTarget target) {
     Index key = table.findPrimaryKey().orElse(null);
     if (key == null
         || !key.name().equals(target.indexName())
@@ -101,8 +127,7 @@ public record Increments(Analysis analysis, Table table, int[] parameterTypes) {
     Column column = reference == null ? null : reference.findDefinition();
     return column != null
             && amount != null
-            && table.escrowColumns().stream()
-                .anyMatch(escrow -> escrow.name().equals(column.name()))
+            && EscrowColumn.isSupportedFor(column)
         ? new Term(column.name(), subtracts, amount)
         : null;
   }
