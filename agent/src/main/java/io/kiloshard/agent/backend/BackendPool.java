@@ -1,5 +1,7 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.agent.backend.Quota.Waiter;
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.cpu.LoopPinner;
@@ -7,14 +9,12 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -103,46 +103,6 @@ public final class BackendPool {
     }
   }
 
-  /** {@code sessionId} is {@link #NO_SESSION} unless the lease is for a transaction block. */
-  private record Waiter(
-      SessionSettings settings,
-      long sessionId,
-      boolean needsUnused,
-      CompletableFuture<Backend> lease,
-      long startNanos) {}
-
-  private static final class Quota {
-    final Queue<Waiter> waiters = new ArrayDeque<>();
-    final OverloadDetector overloadDetector = OverloadDetector.createForProcess();
-    final int limit;
-
-    /** The count that {@code limit} applies to. Several quotas may share it. */
-    final AtomicInteger sharedCount;
-
-    final int ownLimit;
-    int ownCount;
-    long lastEndNanos = Environment.getNanos();
-
-    Quota(int limit, AtomicInteger sharedCount) {
-      this(limit, sharedCount, limit);
-    }
-
-    Quota(int limit, AtomicInteger sharedCount, int ownLimit) {
-      this.limit = limit;
-      this.sharedCount = sharedCount;
-      this.ownLimit = ownLimit;
-    }
-
-    void addLeases(int delta) {
-      sharedCount.addAndGet(delta);
-      ownCount += delta;
-    }
-
-    boolean isExhausted() {
-      return sharedCount.get() >= limit || ownCount >= ownLimit;
-    }
-  }
-
   private final Function<String, CompletableFuture<Backend>> connector;
   private final LoopPinner pinner;
   private final BooleanSupplier isHostBusy;
@@ -196,17 +156,19 @@ public final class BackendPool {
 
   /** Leases a backend that has {@code settings}. Failing the future withdraws the request. */
   public CompletableFuture<Backend> acquireBackend(Purpose purpose, SessionSettings settings) {
-    return acquireForSession(purpose, settings, NO_SESSION);
+    return acquireForSession(purpose, settings, NO_SESSION, /* group= */ null);
   }
 
   /**
    * Leases a backend for a transaction of session {@code sessionId}, which can change its search
    * path later. While the pool has room, or after {@link #requireOwnFunctions}, no other session
    * has compiled a function there whose types depend on that path.
+   *
+   * @param group see {@link LeaseShares}
    */
   public CompletableFuture<Backend> acquireForSession(
-      Purpose purpose, SessionSettings settings, long sessionId) {
-    return addWaiter(purpose, settings, sessionId, /* needsUnused= */ false);
+      Purpose purpose, SessionSettings settings, long sessionId, @Nullable Object group) {
+    return addWaiter(purpose, settings, sessionId, group, /* needsUnused= */ false);
   }
 
   /**
@@ -225,7 +187,7 @@ public final class BackendPool {
    */
   public CompletableFuture<Backend> acquireForDdl(
       Purpose purpose, SessionSettings settings, long sessionId) {
-    return addWaiter(purpose, settings, sessionId, routineTypes.hasDeclarations);
+    return addWaiter(purpose, settings, sessionId, /* group= */ null, routineTypes.hasDeclarations);
   }
 
   /**
@@ -254,10 +216,10 @@ public final class BackendPool {
   }
 
   private CompletableFuture<Backend> addWaiter(
-      Purpose purpose, SessionSettings settings, long sessionId, boolean needsUnused) {
+      Purpose purpose, SessionSettings settings, long sessionId, @Nullable Object group, boolean needsUnused) {
     var lease = new CompletableFuture<Backend>();
     quotas[purpose.ordinal()].waiters.add(
-        new Waiter(settings, sessionId, needsUnused, lease, Environment.getNanos()));
+        new Waiter(settings, sessionId, group, needsUnused, lease, Environment.getNanos()));
     serveWaiters();
     return lease;
   }
@@ -393,7 +355,7 @@ public final class BackendPool {
   }
 
   private void endLease(Quota quota, Backend backend) {
-    quota.addLeases(-1);
+    quota.removeLease(backend);
     if (servesTransactions(quota)) {
       lastTransactionEndNanos = Environment.getNanos();
       quota.lastEndNanos = lastTransactionEndNanos;
@@ -427,9 +389,9 @@ public final class BackendPool {
           && !quota.isExhausted()
           && !quota.waiters.isEmpty()
           && !yieldsToTransactions(quota)) {
-        Waiter waiter = quota.waiters.element();
+        Waiter waiter = quota.selectWaiter();
         if (waiter.lease().isDone()) {
-          quota.waiters.remove();
+          quota.waiters.remove(waiter);
           continue;
         }
         int index = findIdleIndex(waiter, quota.equals(quotas[Purpose.REPORT.ordinal()]));
@@ -442,8 +404,9 @@ public final class BackendPool {
           }
           break;
         }
-        quota.addLeases(1);
-        grantLease(quota, quota.waiters.remove(), idleBackends.remove(index));
+        Backend backend = idleBackends.remove(index);
+        quota.addLease(waiter, backend);
+        grantLease(quota, waiter, backend);
       }
     }
   }
