@@ -1,6 +1,7 @@
 package io.kiloshard.agent.admission;
 
 import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
@@ -12,39 +13,168 @@ import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TransactionId;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a statement through the catalog check and the bucket gate. It then runs {@code action}, or
- * finishes the statement instead. Confined to the event loop.
- *
- * @param transaction null in autocommit
+ * Takes one statement through everything that it can wait for before it goes to a batch or a
+ * backend. Its owner then runs it, unless a stage has finished it. Confined to the event loop.
  */
-public record Admission(
-    ShardResources shard,
-    PendingStatement statement,
-    BucketGate.@Nullable Ticket transaction,
-    Runnable action)
-    implements BucketGate.Request {
+public final class Admission implements BucketGate.Request, Runnable {
+  /** A transaction, or the shard's autocommit statements as a whole. */
+  public interface Owner {
+    /** Completes when no schema change holds the tables of {@code statement}. */
+    CompletableFuture<Void> awaitTableLocks(PendingStatement statement);
 
-  /** A transaction that is changing the catalog skips the catalog check. */
-  public void admitStatement(boolean inCatalogChange) {
-    Access access = statement.getAccess();
-    if (access == Access.TRANSACTION_CONTROL) {
-      action.run();
-    } else if (statement.profile.takesAdvisoryLock && !shard.advisoryLockGrace().isDone()) {
-      statement.runAfter(
-          shard.advisoryLockGrace(),
-          () -> {
-            statement.waitStartNanos = Environment.getNanos();
-            admitStatement(inCatalogChange);
-          });
-    } else if (inCatalogChange || access.changesCatalog()) {
-      shard.runtime().getGate().admitRequest(this, transaction);
-    } else {
-      shard.barrier().holdUntilLowered(statement.getCatalogScope(), statement, this::checkCatalog);
+    /** Called once {@code statement} has passed the table locks. */
+    default void recordTables(PendingStatement statement) {}
+
+    /**
+     * Returns the ID under which {@code statement} queues for its row now, or null to skip that.
+     */
+    @Nullable TransactionId findRowWaiterId(PendingStatement statement);
+
+    IsolationCheck getIsolationCheck();
+
+    /** Returns the transaction's registration at the bucket gate, or null in autocommit. */
+    BucketGate.@Nullable Ticket getTicket();
+
+    /** A transaction that is changing the catalog skips the catalog check. */
+    boolean changesCatalog();
+
+    void runAdmitted(PendingStatement statement);
+  }
+
+  /** Each stage continues with {@link #run}, at once or after its wait. */
+  private enum Stage {
+    TABLE_LOCK,
+    ROW,
+    ISOLATION,
+    ADVISORY_LOCK_GRACE,
+    CATALOG,
+    BUCKET_GATE,
+    ADMITTED
+  }
+
+  private static final Stage[] STAGES = Stage.values();
+
+  private final ShardResources shard;
+  private final PendingStatement statement;
+  private final Owner owner;
+  private int nextStageIndex;
+
+  private Admission(ShardResources shard, PendingStatement statement, Owner owner) {
+    this.shard = shard;
+    this.statement = statement;
+    this.owner = owner;
+  }
+
+  public static void admitStatement(ShardResources shard, PendingStatement statement, Owner owner) {
+    new Admission(shard, statement, owner).run();
+  }
+
+  /** Runs stages until one has to wait. */
+  @Override
+  public void run() {
+    Stage stage;
+    do {
+      stage = STAGES[nextStageIndex++];
+    } while (tryPassStage(stage));
+    if (nextStageIndex == stage.ordinal() + 1 && stage != Stage.ADMITTED) {
+      statement.beginWait(getWaitReason(stage));
     }
+  }
+
+  /** Returns false if the stage itself continues the admission, or has ended it. */
+  private boolean tryPassStage(Stage stage) {
+    boolean usesRows = statement.getAccess() != Access.TRANSACTION_CONTROL;
+    return switch (stage) {
+      case TABLE_LOCK -> tryPassWait(owner.awaitTableLocks(statement));
+      case ROW -> {
+        owner.recordTables(statement);
+        yield tryPassRowQueue();
+      }
+      case ISOLATION -> {
+        owner.getIsolationCheck().admitStatement(statement, this);
+        yield false;
+      }
+      case ADVISORY_LOCK_GRACE ->
+          !usesRows
+              || !statement.profile.takesAdvisoryLock
+              || tryPassWait(shard.advisoryLockGrace());
+      case CATALOG -> !usesRows || tryPassCatalog();
+      case BUCKET_GATE -> {
+        if (usesRows) {
+          shard.runtime().getGate().admitRequest(this, owner.getTicket());
+        }
+        yield !usesRows;
+      }
+      case ADMITTED -> {
+        owner.runAdmitted(statement);
+        yield false;
+      }
+    };
+  }
+
+  private WaitReason getWaitReason(Stage stage) {
+    return switch (stage) {
+      case TABLE_LOCK -> WaitReason.TABLE_LOCK;
+      case ROW -> WaitReason.ROW;
+      case ISOLATION ->
+          statement.timestampRead == null ? WaitReason.FENCE : WaitReason.READ_TIMESTAMP;
+      case ADVISORY_LOCK_GRACE -> WaitReason.ADVISORY_LOCK;
+      case CATALOG -> WaitReason.CATALOG;
+      case BUCKET_GATE, ADMITTED -> WaitReason.CUTOVER;
+    };
+  }
+
+  private boolean tryPassWait(CompletableFuture<Void> wait) {
+    if (wait.isDone()) {
+      return true;
+    }
+    statement.runAfter(wait, this);
+    return false;
+  }
+
+  private boolean tryPassRowQueue() {
+    TransactionId waiterId = owner.findRowWaiterId(statement);
+    if (waiterId == null) {
+      return true;
+    }
+    shard
+        .rowQueues()
+        .awaitTurn(
+            statement,
+            waiterId,
+            turn -> {
+              if (turn == RowQueues.Turn.RUN) {
+                run();
+              }
+            });
+    return false;
+  }
+
+  private boolean tryPassCatalog() {
+    if (owner.changesCatalog() || statement.getAccess().changesCatalog()) {
+      return true;
+    }
+    CatalogBarrier.Scope scope = statement.getCatalogScope();
+    if (!shard.barrier().isRaised(scope)) {
+      return checkCatalog();
+    }
+    shard
+        .barrier()
+        .holdUntilLowered(
+            scope,
+            statement,
+            () -> {
+              if (checkCatalog()) {
+                run();
+              }
+            });
+    return false;
   }
 
   @Override
@@ -111,13 +241,14 @@ public record Admission(
     if (statement.rowWaiter != null) {
       statement.rowWaiter.recordAdmission();
     }
+    BucketGate.Ticket transaction = owner.getTicket();
     statement.needsFilter =
         needsFilter
             || statement.cut != null && statement.cut.maySeeForeignRows()
             || transaction != null
                 && transaction.keepsSnapshot()
                 && transaction.maySeeForeignRows();
-    action.run();
+    run();
   }
 
   @Override
@@ -125,9 +256,10 @@ public record Admission(
     statement.completeWithReply(reply);
   }
 
-  private void checkCatalog() {
+  /** Returns false if the statement has finished, as when it was planned for another catalog. */
+  private boolean checkCatalog() {
     if (isFinished()) {
-      return;
+      return false;
     }
     Execute request = statement.request;
     Catalog catalog = shard.runtime().getCatalog();
@@ -139,7 +271,8 @@ public record Admission(
       reject(new NotExecuted(Reason.UNAVAILABLE));
     } else {
       statement.admittedCatalog = catalog;
-      shard.runtime().getGate().admitRequest(this, transaction);
+      return true;
     }
+    return false;
   }
 }

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.admission;
 
 import io.kiloshard.agent.pacing.ReportQueue;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -24,9 +25,6 @@ public sealed class PendingRequest permits PendingStatement {
   /** Whether it counts against the registry's limits for the waiters for rows. */
   boolean waitsForRow;
 
-  /** Whether a backend has the request. Only the end of that exchange may then finish it. */
-  public boolean running;
-
   /** Ends the request's current wait or execution early. */
   public @Nullable Runnable abortHandler;
 
@@ -39,6 +37,16 @@ public sealed class PendingRequest permits PendingStatement {
   private final RequestRegistry registry;
   private final Consumer<ShardReply> replySink;
   private boolean finished;
+  private boolean isRunning;
+
+  /** Null until the first wait. Each wait lasts until the next begins, or until the reply. */
+  private @Nullable WaitReason waitReason;
+
+  /** The time up to which the registry's statistics contain the waits. */
+  private long accountedNanos = receivedNanos;
+
+  /** The start of the waits that the queue timeout applies to. */
+  long queueStartNanos = receivedNanos;
 
   public PendingRequest(
       RequestRegistry registry, Object origin, long queryId, Consumer<ShardReply> replySink) {
@@ -53,9 +61,64 @@ public sealed class PendingRequest permits PendingStatement {
     return finished;
   }
 
+  public final @Nullable WaitReason getWaitReason() {
+    return waitReason;
+  }
+
+  /** Ends the current wait. The first wait begins on arrival, so it needs no clock reading. */
+  public final void beginWait(WaitReason reason) {
+    if (reason != waitReason) {
+      beginWait(reason, waitReason == null ? accountedNanos : Environment.getNanos());
+    }
+  }
+
+  /** The same, for callers that share one clock reading among requests. */
+  public final void beginWait(WaitReason reason, long nowNanos) {
+    if (reason != waitReason && !finished) {
+      endWait(nowNanos);
+      waitReason = reason;
+      registry.waits.countWait(reason);
+    }
+  }
+
+  /** May directly precede the reply, which otherwise reads the clock itself. */
+  public final void endWait(long nowNanos) {
+    accountWait(nowNanos);
+    if (waitReason == WaitReason.ADVISORY_LOCK) {
+      queueStartNanos = nowNanos;
+    }
+    waitReason = null;
+  }
+
+  /** Adds the current wait so far to the statistics. */
+  final void accountWait(long nowNanos) {
+    if (waitReason != null) {
+      registry.waits.addDuration(waitReason, nowNanos - accountedNanos);
+    }
+    accountedNanos = nowNanos;
+  }
+
+  /** Whether the request can have an effect. Only the end of its execution may then finish it. */
+  public final boolean isRunning() {
+    return isRunning;
+  }
+
+  public final void beginExecution(WaitReason reason) {
+    isRunning = true;
+    beginWait(reason);
+  }
+
+  /** Called when the execution has ended. A request that does not finish then had no effect. */
+  public final void endExecution() {
+    isRunning = false;
+  }
+
   public final void completeWithReply(ShardReply reply) {
     if (finished) {
       return;
+    }
+    if (waitReason != null) {
+      endWait(Environment.getNanos());
     }
     finished = true;
     registry.removeRequest(this);
@@ -84,7 +147,7 @@ public sealed class PendingRequest permits PendingStatement {
     abortError = error;
     if (abortHandler != null) {
       abortHandler.run();
-    } else if (!running) {
+    } else if (!isRunning) {
       completeWithError(error);
     }
   }

@@ -8,6 +8,7 @@ import io.kiloshard.agent.isolation.Cut;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
@@ -79,11 +80,7 @@ public final class PendingStatement extends PendingRequest {
   /** The start of the newest commit in that snapshot. */
   private @Nullable Long commitStartNanos;
 
-  /** The start of the wait that the queue timeout applies to. */
-  public long waitStartNanos = receivedNanos;
-
-  /** The kind of exclusive backend that the statement is waiting for, if any. */
-  public BackendPool.@Nullable Purpose awaitedPurpose;
+  private BackendPool.@Nullable Purpose backendPurpose;
 
   /** The statement's entry in {@link RowQueues}, as the head or behind it. */
   public RowQueues.@Nullable Waiter rowWaiter;
@@ -300,8 +297,26 @@ public final class PendingStatement extends PendingRequest {
     }
   }
 
+  public void beginBackendWait(BackendPool.Purpose purpose) {
+    backendPurpose = purpose;
+    beginWait(WaitReason.BACKEND);
+  }
+
+  /** Returns the kind of exclusive backend that the statement is waiting for, if any. */
+  BackendPool.@Nullable Purpose findAwaitedPurpose() {
+    return getWaitReason() == WaitReason.BACKEND ? backendPurpose : null;
+  }
+
+  /** As {@link #runAfter(CompletableFuture, Runnable)}, for a wait outside {@link Admission}. */
+  public void runAfter(WaitReason reason, CompletableFuture<Void> wait, Runnable action) {
+    if (!wait.isDone()) {
+      beginWait(reason);
+    }
+    runAfter(wait, action);
+  }
+
   /** Runs {@code action} after {@code wait}, unless the statement has finished by then. */
-  public void runAfter(CompletableFuture<Void> wait, Runnable action) {
+  void runAfter(CompletableFuture<Void> wait, Runnable action) {
     if (wait.isDone()) {
       action.run();
       return;
@@ -405,7 +420,7 @@ public final class PendingStatement extends PendingRequest {
     if (request.transaction() != null) {
       return new Failed(cause.withField('C', SqlState.SERIALIZATION_FAILURE));
     }
-    return running && mayWrite()
+    return isRunning() && mayWrite()
         ? super.createShutdownReply(cause)
         : new NotExecuted(Reason.UNAVAILABLE);
   }

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.agent.waits.WaitReason;
+import io.kiloshard.agent.waits.WaitStatistics;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.protocol.ShardConnection;
 import java.util.ArrayList;
@@ -11,6 +13,8 @@ import java.util.function.Predicate;
 public final class RequestRegistry {
   private static final int MAX_REQUEST_COUNT = 16_384;
   private static final long MAX_REQUEST_BYTES = 64 << 20;
+
+  public final WaitStatistics waits = new WaitStatistics();
 
   private final List<PendingRequest> requests = new ArrayList<>();
   private long requestBytes;
@@ -36,6 +40,18 @@ public final class RequestRegistry {
   /** Registers a request that no client can cancel. */
   public PendingRequest createRequest(Consumer<ShardReply> replySink) {
     return addRequest(new PendingRequest(this, this, 0, replySink));
+  }
+
+  /** The same, for a request that waits for {@code reason} from its arrival. */
+  public PendingRequest createRequest(WaitReason reason, Consumer<ShardReply> replySink) {
+    PendingRequest request = createRequest(replySink);
+    request.beginWait(reason);
+    return request;
+  }
+
+  /** Adds the waits in progress to the statistics, so that a long one shows before it ends. */
+  public void accountWaits(long nowNanos) {
+    requests.forEach(request -> request.accountWait(nowNanos));
   }
 
   void removeRequest(PendingRequest request) {

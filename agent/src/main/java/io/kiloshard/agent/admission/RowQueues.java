@@ -1,6 +1,7 @@
 package io.kiloshard.agent.admission;
 
 import io.kiloshard.agent.backend.BackendPool.Purpose;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.ReadScope;
@@ -195,7 +196,7 @@ public final class RowQueues {
 
     /** Whether it is certain that whatever blocks the head also blocks this statement. */
     public boolean sharesBlockers() {
-      return isBlocked || queue.head == null || !queue.head.statement.running;
+      return isBlocked || queue.head == null || !queue.head.statement.isRunning();
     }
 
     /** Ends the turn of a head that will not ask PostgreSQL for the row. */
@@ -229,7 +230,7 @@ public final class RowQueues {
     }
 
     private boolean awaitsBackend() {
-      return statement.awaitedPurpose != null && !statement.running;
+      return statement.findAwaitedPurpose() != null && !statement.isRunning();
     }
 
     private void endWait(Turn turn) {
@@ -243,7 +244,7 @@ public final class RowQueues {
         lockTimer.cancel(false);
       }
       long nowNanos = Environment.getNanos();
-      statement.waitStartNanos = nowNanos;
+      statement.queueStartNanos = nowNanos;
       statement.rowWaitNanos += nowNanos - arrivalNanos - (queue.holdNanos - earlierHoldNanos);
       statement.rowWaiter = hasTurn() ? this : null;
       listener.accept(turn);
@@ -313,8 +314,11 @@ public final class RowQueues {
         waiter.lockTimer = host.scheduleLockTimeout(waiter.statement, waiter::failIfBlocked);
       }
       startHead();
-      if (waiters.contains(waiter) && !requests.tryBeginRowWait(waiter.statement)) {
-        waiter.statement.abort(overloadError.get());
+      if (waiters.contains(waiter)) {
+        waiter.statement.beginWait(WaitReason.ROW);
+        if (!requests.tryBeginRowWait(waiter.statement)) {
+          waiter.statement.abort(overloadError.get());
+        }
       }
     }
 
@@ -366,14 +370,13 @@ public final class RowQueues {
     }
 
     boolean isStalled(long nowNanos) {
-      return head != null && head.statement.running && nowNanos - turnStartNanos > STALL_NANOS;
+      return head != null && head.statement.isRunning() && nowNanos - turnStartNanos > STALL_NANOS;
     }
 
     /** A wait for a row has no timeout. A head's wait for a fence keeps its own. */
     void extendTimeouts(long nowNanos) {
-      if (hasAdvanced
-          || (head != null && (head.statement.running || head.statement.awaitedPurpose != null))) {
-        waiters.forEach(waiter -> waiter.statement.waitStartNanos = nowNanos);
+      if (hasAdvanced || (head != null && (head.statement.isRunning() || head.awaitsBackend()))) {
+        waiters.forEach(waiter -> waiter.statement.queueStartNanos = nowNanos);
       }
       hasAdvanced = false;
     }

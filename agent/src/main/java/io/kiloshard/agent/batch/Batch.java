@@ -9,6 +9,8 @@ import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.pacing.ShardMetrics;
+import io.kiloshard.agent.waits.WaitReason;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -53,10 +55,15 @@ final class Batch {
   /** The index of the first statement with a savepoint, which all later ones have too. */
   private final int guardedIndex;
 
+  final long startNanos = Environment.getNanos();
+
   private long commitTimestamp;
   private long commitCounter;
 
   Batch(List<PendingStatement> reads, List<PendingStatement> writes) {
+    for (PendingStatement read : reads) {
+      read.beginWait(WaitReason.POSTGRESQL, startNanos);
+    }
     groups = ReadGroup.extractGroups(reads);
     readCount = reads.size();
     statements = reads;
@@ -111,6 +118,13 @@ final class Batch {
     setWritesMayBeVisible(true);
     TableSet tables = TableSet.EMPTY;
     BucketSet buckets = writtenBuckets;
+    long nowNanos = Environment.getNanos();
+    for (PendingStatement statement : statements) {
+      statement.beginWait(WaitReason.COMMIT, nowNanos);
+    }
+    for (ReadGroup group : groups) {
+      group.reads().forEach(read -> read.beginWait(WaitReason.COMMIT, nowNanos));
+    }
     for (PendingStatement write : statements.subList(readCount, statements.size())) {
       tables = tables.union(write.profile.writtenTables);
       buckets = write.request.buckets().isEmpty() ? BucketSet.ALL : buckets;
@@ -139,10 +153,13 @@ final class Batch {
     statement.appendStartTimes(commands);
     commandIndexes[index] = commands.size();
     // A read has no effect, so it may be cancelled or time out while the shard is stalled.
-    statement.running = statement.mayWrite();
+    if (statement.mayWrite()) {
+      statement.beginWait(WaitReason.POSTGRESQL, startNanos);
+      statement.beginExecution(WaitReason.POSTGRESQL);
+    }
     Command command = statement.createCommand();
     commands.add(
-        statement.running ? command : command.withByteLimit(PendingStatement.MAX_REPLY_BYTES));
+        statement.mayWrite() ? command : command.withByteLimit(PendingStatement.MAX_REPLY_BYTES));
   }
 
   /**
@@ -178,11 +195,17 @@ final class Batch {
 
   void recordLatencies(ShardMetrics metrics, long nowNanos) {
     for (ReadGroup group : groups) {
-      group.reads().forEach(read -> metrics.recordLatency(nowNanos - read.receivedNanos));
+      group.reads().forEach(read -> recordLatency(metrics, read, nowNanos));
     }
     for (PendingStatement statement : statements) {
-      metrics.recordLatency(nowNanos - statement.receivedNanos);
+      recordLatency(metrics, statement, nowNanos);
     }
+  }
+
+  private static void recordLatency(
+      ShardMetrics metrics, PendingStatement statement, long nowNanos) {
+    statement.endWait(nowNanos);
+    metrics.recordLatency(nowNanos - statement.receivedNanos);
   }
 
   /** Returns how many writes succeeded before a failure rolled them back. */
@@ -217,7 +240,7 @@ final class Batch {
     var retries = new ArrayList<PendingStatement>();
     for (int index = 0; index < statements.size(); index++) {
       PendingStatement statement = statements.get(index);
-      statement.running = false;
+      statement.endExecution();
       if (error == null) {
         finishCommitted(index, isolatedRunner);
       } else if (!groups.isEmpty() && outcome.completedCount() < firstGroupIndex + groups.size()) {

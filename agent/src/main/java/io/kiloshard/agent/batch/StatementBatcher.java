@@ -11,6 +11,7 @@ import io.kiloshard.agent.backend.OverloadDetector;
 import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
@@ -91,6 +92,7 @@ final class StatementBatcher {
   }
 
   void addStatement(PendingStatement statement) {
+    statement.beginWait(WaitReason.BATCH);
     queue.add(statement);
     if (statement.request.isMultiRound() && !hasMultiRoundRequest) {
       hasMultiRoundRequest = true;
@@ -229,7 +231,7 @@ final class StatementBatcher {
     BucketSet writtenBuckets = batch.getWrittenBuckets();
     busyBuckets = writtenBuckets.union(busyBuckets);
     runningCount++;
-    long sendNanos = Environment.getNanos();
+    long sendNanos = batch.startNanos;
     lastSendNanos = sendNanos;
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
@@ -253,8 +255,8 @@ final class StatementBatcher {
                   batch
                       .finishStatements(outcome, isolatedRunner)
                       .reversed()
-                      .forEach(queue::addFirst);
-                  groupRetries.reversed().forEach(queue::addFirst);
+                      .forEach(this::requeueStatement);
+                  groupRetries.reversed().forEach(this::requeueStatement);
                   commit.finish();
                   if (batch.countUndoneWrites(outcome) > 0) {
                     // These writes replay by themselves, so that later failures cannot starve them.
@@ -264,6 +266,11 @@ final class StatementBatcher {
                   scheduleDispatch(Environment.getNanos());
                 }));
     scheduleDispatch(sendNanos);
+  }
+
+  private void requeueStatement(PendingStatement statement) {
+    statement.beginWait(WaitReason.BATCH);
+    queue.addFirst(statement);
   }
 
   private Batch takeBatch() {

@@ -2,6 +2,7 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.cache.ObservedWrite.Change;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.waits.WaitStatistics;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -55,7 +56,8 @@ public final class CommitObserver {
     this.lockedTables = lockedTables;
   }
 
-  public static CommitObserver create(ShardRuntime runtime, PageCache cache) {
+  public static CommitObserver create(ShardRuntime runtime, PageCache cache, WaitStatistics waits) {
+    runtime.getService(ShardPublisher.class).waits = waits;
     return new CommitObserver(
         cache,
         runtime.getService(ShardPublisher.class),

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.agent.waits.WaitReason;
+import io.kiloshard.agent.waits.WaitStatistics;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardPublisher {
   final CommitStarts commitStarts;
+
+  /** Is replaced by those of the shard's executor, which is created later. */
+  WaitStatistics waits = new WaitStatistics();
+
   private final ChangePublisher publisher;
   private final ReplyFence fence;
   private final IndexBacklog indexBacklog;
@@ -255,8 +261,38 @@ public final class ShardPublisher {
   void sendAfterDelivery(
       BucketSet buckets, long keyHash, ShardReply reply, Consumer<ShardReply> replySink) {
     if (hasCachedRows()) {
-      runAfterDelivery(buckets, keyHash, () -> replySink.accept(reply));
+      var held = new HeldReply(reply, replySink);
+      runAfterDelivery(buckets, keyHash, held);
+      held.beginWait();
     } else {
+      replySink.accept(reply);
+    }
+  }
+
+  /** Reads the clock only if the reply is not sent at once. */
+  private final class HeldReply implements Runnable {
+    private final ShardReply reply;
+    private final Consumer<ShardReply> replySink;
+    private boolean isSent;
+    private boolean isWaiting;
+    private long startNanos;
+
+    HeldReply(ShardReply reply, Consumer<ShardReply> replySink) {
+      this.reply = reply;
+      this.replySink = replySink;
+    }
+
+    void beginWait() {
+      isWaiting = !isSent;
+      startNanos = isWaiting ? publisher.loop.ticker().nanoTime() : 0;
+    }
+
+    @Override
+    public void run() {
+      isSent = true;
+      if (isWaiting) {
+        waits.recordWait(WaitReason.PAGE_CACHE, publisher.loop.ticker().nanoTime() - startNanos);
+      }
       replySink.accept(reply);
     }
   }
@@ -279,7 +315,9 @@ public final class ShardPublisher {
   /** Delays every report of a transaction's end, whichever request has caused that end. */
   void runAfterTransactionDelivery(TransactionId id, Runnable acknowledgement) {
     Deliveries.runAfter(
-        transactionDeliveries.getOrDefault(id, Deliveries.DELIVERED), acknowledgement);
+        waits.measureWait(
+            WaitReason.PAGE_CACHE, transactionDeliveries.getOrDefault(id, Deliveries.DELIVERED)),
+        acknowledgement);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.escrow.RequestWait.Obstacle;
 import io.kiloshard.agent.escrow.ShardEscrow.Writer;
 import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -322,7 +323,7 @@ public final class EscrowPart {
       return completedFuture(reply);
     }
     // The next statement for the row need not wait for this one's commit.
-    statement.running = true;
+    statement.beginExecution(WaitReason.COMMIT);
     if (statement.rowWaiter != null) {
       statement.rowWaiter.passTurn();
     }

@@ -4,6 +4,7 @@ import io.kiloshard.agent.admission.LockProbe;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.Collection;
 import java.util.List;
@@ -45,7 +46,7 @@ final class RequestWait {
     obstacle = request.abortError == null ? check.get() : null;
     if (obstacle != null) {
       obstacle.signal().addListener(this::checkObstacle);
-      request.running = true;
+      request.beginExecution(WaitReason.ESCROW);
       request.abortHandler = this::checkObstacle;
       if (lockTimer == null && request instanceof PendingStatement statement) {
         lockTimer =

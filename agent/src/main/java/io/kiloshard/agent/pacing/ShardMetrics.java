@@ -1,6 +1,7 @@
 package io.kiloshard.agent.pacing;
 
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -9,6 +10,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,9 @@ public final class ShardMetrics {
   public final Counter isolatedStatements;
   public final Counter rejectedStatements;
 
+  private record WaitCounters(Counter count, Counter seconds) {}
+
+  private final Map<WaitReason, WaitCounters> waitCounters = new EnumMap<>(WaitReason.class);
   private final Counter statements;
   private final Counter lateStatements;
   private final long targetLatencyNanos;
@@ -58,6 +63,18 @@ public final class ShardMetrics {
     }
   }
 
+  public void addWaits(WaitReason reason, long waitCount, long durationNanos) {
+    WaitCounters counters = waitCounters.computeIfAbsent(reason, this::createWaitCounters);
+    counters.count().increment((double) waitCount);
+    counters.seconds().increment(durationNanos / 1e9);
+  }
+
+  private WaitCounters createWaitCounters(WaitReason reason) {
+    String name = reason.getLabel();
+    return new WaitCounters(
+        createCounter("waits", "reason", name), createCounter("wait.seconds", "reason", name));
+  }
+
   public long getLateCount() {
     return (long) lateStatements.count();
   }
@@ -79,11 +96,11 @@ public final class ShardMetrics {
         getStatementCount(), counts, runtime.getService(CapacityProbe.class).getCapacity());
   }
 
-  /** Registers a gauge until the runtime closes. {@code value} is read on an HTTP thread. */
   public Counter createCounter(String name, String tagName, String tagValue) {
     return registry.counter("kiloshard.agent." + name, tags.and(tagName, tagValue));
   }
 
+  /** Registers a gauge until the runtime closes. {@code value} is read on an HTTP thread. */
   public void addGauge(String name, Supplier<Number> value) {
     Gauge gauge = Gauge.builder("kiloshard.agent." + name, value).tags(tags).register(registry);
     runtime.addCloseHook(() -> registry.remove(gauge));

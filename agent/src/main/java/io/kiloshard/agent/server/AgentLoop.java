@@ -69,7 +69,7 @@ public final class AgentLoop {
   public void installShard(ShardRuntime runtime, DiskWitness witness) throws SQLException {
     LeaseGrantor.install(
         runtime, publisher, () -> runtime.getService(ShardExecutor.class).acceptsNewWork());
-    ShardExecutor.install(runtime, witness, pacer, pinner, pages.getCache());
+    ShardInstaller.installExecutor(runtime, witness, pacer, pinner, pages.getCache());
   }
 
   public RpcHandler createHandler(RpcPeer peer) {

@@ -11,6 +11,8 @@ import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.waits.WaitReason;
+import io.kiloshard.agent.waits.WaitStatistics;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.clock.TimeInterval;
@@ -240,10 +242,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
             long timestamp =
                 RevealedCommits.findNewestTimestamp(getClock(executor), request, reply);
             sendOnceRecorded(
-                executor.getRuntime(),
-                sent -> replySink.sendReply(sent, timestamp),
-                request,
-                reply);
+                executor, sent -> replySink.sendReply(sent, timestamp), request, reply);
           });
     }
   }
@@ -258,7 +257,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
 
   /** Holds the acknowledgement of a commit until the agent's disk is a witness of it. */
   private void sendOnceRecorded(
-      ShardRuntime runtime,
+      ShardExecutor executor,
       Consumer<ShardReply> replySink,
       ShardRequest request,
       ShardReply reply) {
@@ -267,12 +266,13 @@ final class ProxyConnection implements RpcHandler, PageSource {
     if (!isPrepare
         && reply instanceof ShardReply.Completed completed
         && completed.commitCounter() != 0) {
-      runtime
-          .getService(CommitRecorder.class)
-          .recordCommits()
-          .thenRun(() -> sendUnderLease(runtime.getLease(), replySink, request, reply));
+      getWaits(executor)
+          .measureWait(
+              WaitReason.COMMIT_RECORD,
+              executor.getRuntime().getService(CommitRecorder.class).recordCommits())
+          .thenRun(() -> sendUnderLease(executor, replySink, request, reply));
     } else {
-      sendUnderLease(runtime.getLease(), replySink, request, reply);
+      sendUnderLease(executor, replySink, request, reply);
     }
   }
 
@@ -297,12 +297,16 @@ final class ProxyConnection implements RpcHandler, PageSource {
 
   /** Holds {@code reply} while another node may have become the shard's primary. */
   private void sendUnderLease(
-      ReadLease lease, Consumer<ShardReply> replySink, ShardRequest request, ShardReply reply) {
+      ShardExecutor executor,
+      Consumer<ShardReply> replySink,
+      ShardRequest request,
+      ShardReply reply) {
+    ReadLease lease = executor.getRuntime().getLease();
     if (lease.isValid() || reply instanceof NotExecuted) {
       replySink.accept(reply);
     } else {
-      lease
-          .awaitValidity()
+      getWaits(executor)
+          .measureWait(WaitReason.READ_LEASE, lease.awaitValidity())
           .whenComplete(
               (_, failure) ->
                   replySink.accept(
@@ -310,6 +314,10 @@ final class ProxyConnection implements RpcHandler, PageSource {
                           ? reply
                           : createUnconfirmedReply(request, SqlException.from(failure))));
     }
+  }
+
+  private static WaitStatistics getWaits(ShardExecutor executor) {
+    return executor.getResources().requests().waits;
   }
 
   static ShardReply createUnconfirmedReply(ShardRequest request, SqlException cause) {

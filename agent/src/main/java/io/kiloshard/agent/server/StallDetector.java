@@ -152,7 +152,7 @@ final class StallDetector {
   private void refuseIfWithoutEffect(PendingRequest request) {
     if (request instanceof PendingStatement statement
         && statement.request.transaction() == null
-        && !statement.running
+        && !statement.isRunning()
         && statement.abortHandler == null) {
       ShardReply refusal = findRefusal(statement.request);
       if (refusal != null) {

@@ -12,6 +12,7 @@ import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.commit.AsynchronousCommits;
 import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
 import io.kiloshard.agent.pacing.ReportQueue;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -111,7 +112,7 @@ final class PinnedBackend {
       return createFailure(
           shard.createOverloadError("has too many transactions waiting for a backend"));
     }
-    statement.awaitedPurpose = purpose;
+    statement.beginBackendWait(purpose);
     return acquireLease(statement, statement.request.settings())
         .handle(
             (acquired, failure) -> {
@@ -168,7 +169,7 @@ final class PinnedBackend {
 
   /** Runs savepoint commands in the open transaction. An error fails the future. */
   CompletableFuture<Void> runUncancellable(PendingRequest request, List<Command> commands) {
-    request.running = true;
+    request.beginExecution(WaitReason.POSTGRESQL);
     Lease current = Objects.requireNonNull(lease);
     current.settings().markUnknown();
     return current.backend().runCommands(commands);
@@ -490,7 +491,7 @@ final class PinnedBackend {
       return runCancellable(backend, request, commands);
     }
     ReportQueue.Permit permit = shard.pacer().getReportQueue().requestPermit(request.queryId);
-    request.running = true;
+    request.beginExecution(WaitReason.REPORT_QUEUE);
     request.abortHandler = permit::release;
     request.reportPermit = permit;
     return permit.grant.thenCompose(
@@ -508,7 +509,7 @@ final class PinnedBackend {
 
   private static CompletableFuture<Outcome> runCancellable(
       Backend backend, PendingRequest request, List<Command> commands) {
-    request.running = true;
+    request.beginExecution(WaitReason.POSTGRESQL);
     request.abortHandler = backend::cancelExchange;
     CompletableFuture<Outcome> exchange = backend.runCancellableExchange(commands);
     if (request.abortError != null) {

@@ -5,7 +5,7 @@ import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.runtime.TransactionControl.AdvisoryWait;
-import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.shard.AdvisoryLockCalls.Lock;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.TransactionId;
@@ -57,6 +57,7 @@ final class SessionLockQueue {
       return;
     }
     // The timer outlasts a move to a backend, where lock_timeout starts again.
+    request.statement().beginWait(WaitReason.ADVISORY_LOCK);
     Future<?> timer =
         new LockProbe(shard.pool(), shard.runtime().getEventLoop())
             .scheduleLockTimeout(
@@ -109,9 +110,9 @@ final class SessionLockQueue {
         .forEach(request -> request.end().complete(null));
     requests.removeIf(request -> request.end().isDone());
     while (!requests.isEmpty()
-        && !requests.getFirst().statement().running
+        && !requests.getFirst().statement().isRunning()
         && !shard.pool().isExhausted(Purpose.SESSION_LOCK)
-        && (lastStarted == null || lastStarted.running || lastStarted.isFinished())) {
+        && (lastStarted == null || lastStarted.isRunning() || lastStarted.isFinished())) {
       Request first = requests.removeFirst();
       lastStarted = first.statement();
       first.end().complete(null);
@@ -134,8 +135,6 @@ final class SessionLockQueue {
     Set<String> keys = new HashSet<>();
     CompletableFuture<?> polls = CompletableFuture.allOf();
     for (Request request : List.copyOf(requests)) {
-      // A wait for a lock has no queue timeout.
-      request.statement().waitStartNanos = Environment.getNanos();
       if (keys.add(request.lock().key())) {
         // One at a time, so that the checks of the holders wait for at most one of them.
         polls = polls.thenCompose(_ -> acquirer.apply(request));

@@ -8,6 +8,7 @@ import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.runtime.TransactionControl.AdvisoryWait;
 import io.kiloshard.agent.transaction.SessionLockQueue.Request;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.AdvisoryLockCalls.Lock;
@@ -89,7 +90,7 @@ final class SharedSessionLocks {
    * together share one exchange, so that their latency does not grow with the number of locks.
    */
   CompletableFuture<?> runCheck(PendingStatement check) {
-    check.running = true;
+    check.beginExecution(WaitReason.POSTGRESQL);
     queuedChecks.add(check);
     return queuedChecks.size() > 1
         ? CompletableFuture.allOf()
@@ -144,7 +145,7 @@ final class SharedSessionLocks {
     Command command =
         Command.ofUnprepared(
             "SELECT " + (hasConflict ? "false" : formatAttempt(lock, !sameKey.isEmpty())));
-    statement.running = true;
+    statement.beginExecution(WaitReason.ADVISORY_LOCK);
     return shared
         .runExchange(List.of(command))
         .thenAccept(
@@ -158,7 +159,7 @@ final class SharedSessionLocks {
               } else if (isGranted || outcome.error() == null && !waits) {
                 statement.completeWithReply(statement.createReply(command, 0));
               } else {
-                statement.running = false;
+                statement.endExecution();
               }
               if (statement.isFinished() || outcome.error() != null) {
                 request.end().complete(null);

@@ -16,6 +16,7 @@ import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
@@ -39,6 +40,7 @@ import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * One shard's part of a transaction on PostgreSQL, from its first statement until it is neither
  * open nor prepared. Confined to the event loop.
  */
-public final class Transaction extends TransactionPart {
+public final class Transaction extends TransactionPart implements Admission.Owner {
   final Object origin;
 
   private final ShardResources shard;
@@ -126,19 +128,14 @@ public final class Transaction extends TransactionPart {
     inheritPart(name);
   }
 
-  void executeStatement(PendingStatement statement, Participation participation) {
+  void executeStatement(PendingStatement statement) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
     if (sessionLock.isCheck(statement)) {
       enqueueOpenRequest(statement, () -> sessionLock.runCheck(statement));
       return;
     }
-    enqueueOpenRequest(
-        statement,
-        () ->
-            statement.runAfter(
-                tableDrains.admitStatement(this, statement, participation),
-                () -> admitStatement(statement, participation)));
+    enqueueOpenRequest(statement, () -> Admission.admitStatement(shard, statement, this));
   }
 
   /** Tests whether this transaction exists only to hold or await a session-level advisory lock. */
@@ -166,36 +163,54 @@ public final class Transaction extends TransactionPart {
     }
   }
 
-  private void admitStatement(PendingStatement statement, Participation participation) {
+  @Override
+  public CompletableFuture<Void> awaitTableLocks(PendingStatement statement) {
+    return tableDrains.admitStatement(
+        this, statement, Objects.requireNonNull(statement.request.transaction()));
+  }
+
+  @Override
+  public void recordTables(PendingStatement statement) {
     usedTables = usedTables.union(statement.profile.listedTables);
-    Runnable run =
-        statement.profile.takesSessionLock && backend.getPid() == 0
-            ? () -> sessionLock.acquireLock(statement, this::runStatement)
-            : () -> runStatement(statement);
-    var admission = new Admission(shard, statement, ticket, run);
-    Runnable admit =
-        () ->
-            isolationCheck.admitStatement(
-                statement, () -> admission.admitStatement(changesCatalog));
-    // A probe has no snapshot, and the head may be waiting for a lock or a reservation of
-    // this transaction.
-    if (participation.isolation() != Isolation.READ_COMMITTED
-        || backend.getPid() != 0
-        || escrow.hasReservations()
-        || statement.request.call().rowLimit() == ShardCall.NO_ROWS) {
-      admit.run();
-      return;
+  }
+
+  /**
+   * A probe has no snapshot, and the head may be waiting for a lock or a reservation of this
+   * transaction.
+   */
+  @Override
+  public @Nullable TransactionId findRowWaiterId(PendingStatement statement) {
+    return Objects.requireNonNull(statement.request.transaction()).isolation()
+                != Isolation.READ_COMMITTED
+            || backend.getPid() != 0
+            || escrow.hasReservations()
+            || statement.request.call().rowLimit() == ShardCall.NO_ROWS
+        ? null
+        : id;
+  }
+
+  @Override
+  public IsolationCheck getIsolationCheck() {
+    return isolationCheck;
+  }
+
+  @Override
+  public BucketGate.@Nullable Ticket getTicket() {
+    return ticket;
+  }
+
+  @Override
+  public boolean changesCatalog() {
+    return changesCatalog;
+  }
+
+  @Override
+  public void runAdmitted(PendingStatement statement) {
+    if (statement.profile.takesSessionLock && backend.getPid() == 0) {
+      sessionLock.acquireLock(statement, this::runStatement);
+    } else {
+      runStatement(statement);
     }
-    shard
-        .rowQueues()
-        .awaitTurn(
-            statement,
-            id,
-            turn -> {
-              if (turn == Turn.RUN) {
-                admit.run();
-              }
-            });
   }
 
   /** Runs an admitted autocommit statement as the whole transaction, or gives it back. */
@@ -253,6 +268,7 @@ public final class Transaction extends TransactionPart {
   }
 
   private void commitAlone(PendingStatement statement, Completed result) {
+    statement.beginWait(WaitReason.COMMIT);
     endWithReply(
         statement,
         commitLocally()
@@ -322,8 +338,11 @@ public final class Transaction extends TransactionPart {
 
   private CompletableFuture<Void> probeWaiters(PendingRequest request) {
     CompletableFuture<Void> probed = shard.snapshotProbes().probeBeforeCommit(writes.getUnion());
-    request.running |= !probed.isDone();
-    return probed;
+    if (probed.isDone()) {
+      return probed;
+    }
+    request.beginExecution(WaitReason.SNAPSHOT_PROBE);
+    return probed.thenRun(() -> request.beginWait(WaitReason.COMMIT));
   }
 
   private CompletableFuture<@Nullable SqlException> lockAndCheck(PendingRequest request, End end) {

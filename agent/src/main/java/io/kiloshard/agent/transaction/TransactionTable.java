@@ -115,12 +115,12 @@ public final class TransactionTable implements TransactionControl {
   public void executeStatement(PendingStatement statement, Participation participation) {
     Transaction transaction = parts.findPart(participation.id());
     if (transaction != null) {
-      transaction.executeStatement(statement, participation);
+      transaction.executeStatement(statement);
     } else if (participation.mayBegin()) {
       transaction = createTransaction(participation.id(), statement.origin);
       transaction.registerAtGate(
           participation.isolation() != Isolation.READ_COMMITTED, BucketSet.EMPTY);
-      transaction.executeStatement(statement, participation);
+      transaction.executeStatement(statement);
     } else {
       statement.completeWithError(Transaction.createUnknownError());
     }
