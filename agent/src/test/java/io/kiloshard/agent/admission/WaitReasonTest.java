@@ -1,5 +1,7 @@
 package io.kiloshard.agent.admission;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
@@ -44,13 +46,15 @@ class WaitReasonTest extends AgentFixture {
     var head = proxy.sendCall(TestProxy.createTransaction(), INCREMENT);
     agent.waitForBackends(1, WAITS_FOR_LOCK);
     double initialSeconds = getCounter("wait.seconds", "postgresql");
-    var follower = proxy.sendCall(null, INCREMENT);
+    // Up to 16 of them wait in PostgreSQL instead.
+    var followers = Stream.generate(() -> proxy.sendCall(null, INCREMENT)).limit(40).toList();
 
-    Polling.waitUntil("the follower's wait is counted", () -> getCounter("wait.seconds", "row") > 0.6);
-    assertThat(getCounter("waits", "row")).isEqualTo(1);
+    Polling.waitUntil("the row waits are counted", () -> getCounter("wait.seconds", "row") > 30);
+    assertThat(getCounter("waits", "row")).isEqualTo(40);
     assertThat(getCounter("wait.seconds", "postgresql") - initialSeconds).isGreaterThan(0.5);
     assertThat(getCounter("wait.seconds", "fence")).isZero();
-    assertThat(List.of(head, follower)).noneMatch(reply -> reply.isDone());
+    assertThat(head).isNotDone();
+    assertThat(followers).noneMatch(CompletableFuture::isDone);
   }
 
   @Test
