@@ -1,7 +1,5 @@
 package io.kiloshard.agent.admission;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
@@ -13,7 +11,6 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardRequest.Participation;
-import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.testing.Polling;
@@ -21,6 +18,8 @@ import io.micrometer.core.instrument.Counter;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WaitReasonTest extends AgentFixture {
@@ -34,7 +33,8 @@ class WaitReasonTest extends AgentFixture {
           List.of());
   private static final ShardCall INCREMENT =
       new ShardCall(
-          ShardStatement.of(Access.BATCHED_WRITE, "UPDATE items SET amount = amount + 1 WHERE id = 1")
+          ShardStatement.of(
+                  Access.BATCHED_WRITE, "UPDATE items SET amount = amount + 1 WHERE id = 1")
               .withEffects(new Effects(ITEMS, ITEMS, Set.of(), ROW)),
           Parameters.EMPTY);
 
@@ -60,9 +60,12 @@ class WaitReasonTest extends AgentFixture {
   @Test
   void batchedWriteWaitsForItsBatchItsExecutionAndItsCommit() {
     List<String> reasons = List.of("batch", "postgresql", "commit");
-    List<Double> initialCounts = reasons.stream().map(reason -> getCounter("waits", reason)).toList();
+    List<Double> initialCounts =
+        reasons.stream().map(reason -> getCounter("waits", reason)).toList();
     for (int id = 0; id < 100; id++) {
-      proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (" + id + ")").join();
+      proxy
+          .sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (" + id + ")")
+          .join();
     }
 
     for (int index = 0; index < reasons.size(); index++) {
