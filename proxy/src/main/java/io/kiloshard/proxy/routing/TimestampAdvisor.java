@@ -51,12 +51,11 @@ final class TimestampAdvisor {
   void suspendShard(int shardId) {
     Suspension last = suspensionsByShardId.get(shardId);
     if (last == null || !last.isActive()) {
-      boolean recurs = last != null && last.getElapsedNanos() < 2 * MAX_SUSPENSION_NANOS;
       suspensionsByShardId.put(
           shardId,
           new Suspension(
               Environment.getNanos(),
-              recurs
+              last != null && last.getElapsedNanos() < 2 * MAX_SUSPENSION_NANOS
                   ? Math.min(2 * last.durationNanos(), MAX_SUSPENSION_NANOS)
                   : MIN_SUSPENSION_NANOS));
     }
