@@ -14,7 +14,8 @@ final class RowTargetCodec {
     var builder =
         Values.RowTarget.newBuilder()
             .setTable(ValueCodec.encodeTableName(target.table()))
-            .setIndexName(target.indexName()).addAllEscrowCandidates(target.escrowCandidates());
+            .setIndexName(target.indexName())
+            .addAllEscrowCandidates(target.escrowCandidates());
     for (RowTarget.KeyOperand key : target.keyValues()) {
       builder
           .addKeyValuesBuilder()
@@ -60,7 +61,8 @@ final class RowTargetCodec {
             ? new RowTarget.LockQuery(
                 target.getLockQuery().getSql(),
                 List.copyOf(target.getLockQuery().getParameterIndexesList()))
-            : null, List.copyOf(target.getEscrowCandidatesList()));
+            : null,
+        List.copyOf(target.getEscrowCandidatesList()));
   }
 
   private static Values.RowTarget.Term encodeTerm(RowTarget.Term term) {

@@ -88,9 +88,6 @@ public final class PendingStatement extends PendingRequest {
   /** The time spent behind other statements for the same row, which no cutover has caused. */
   long rowWaitNanos;
 
-  /** Whether another statement asked for the same row at the same time. */
-  boolean hasWaitedForRow;
-
   /** Ends the statement's registration as a writer of an escrow table. */
   public @Nullable Runnable escrowRelease;
 
@@ -167,10 +164,6 @@ public final class PendingStatement extends PendingRequest {
       rowKey = RowKey.findKey(request.call());
     }
     return rowKey;
-  }
-
-  public boolean hasWaitedForRow() {
-    return hasWaitedForRow;
   }
 
   public Footprint getWrittenFootprint() {

@@ -109,12 +109,7 @@ public final class RowQueues {
     }
     // A cut holds commits until its write has a snapshot, possibly the one that the head awaits.
     ReadScope scope = statement.request.readScope();
-    if (!tryAddUnqueued(statement) && (scope == null || scope.cutId() == 0)) {
-      return false;
-    }
-    head.statement.hasWaitedForRow = true;
-    statement.hasWaitedForRow = true;
-    return true;
+    return tryAddUnqueued(statement) || (scope != null && scope.cutId() != 0);
   }
 
   private boolean tryAddUnqueued(PendingStatement statement) {
@@ -309,8 +304,6 @@ public final class RowQueues {
       unbatchableCount += waiter.canJoinBatch ? 0 : 1;
       waiter.statement.rowWaiter = waiter;
       if (head != null) {
-        head.statement.hasWaitedForRow = true;
-        waiter.statement.hasWaitedForRow = true;
         waiter.lockTimer = host.scheduleLockTimeout(waiter.statement, waiter::failIfBlocked);
       }
       startHead();

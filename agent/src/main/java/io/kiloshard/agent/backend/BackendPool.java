@@ -1,7 +1,6 @@
 package io.kiloshard.agent.backend;
 
 import io.kiloshard.agent.backend.Quota.Waiter;
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.cpu.LoopPinner;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The backends of one shard runtime. Any backend can serve any {@link Purpose}, but each purpose
@@ -216,7 +216,11 @@ public final class BackendPool {
   }
 
   private CompletableFuture<Backend> addWaiter(
-      Purpose purpose, SessionSettings settings, long sessionId, @Nullable Object group, boolean needsUnused) {
+      Purpose purpose,
+      SessionSettings settings,
+      long sessionId,
+      @Nullable Object group,
+      boolean needsUnused) {
     var lease = new CompletableFuture<Backend>();
     quotas[purpose.ordinal()].waiters.add(
         new Waiter(settings, sessionId, group, needsUnused, lease, Environment.getNanos()));

@@ -4,6 +4,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.transaction.RuntimeIsolationHost;
+import io.kiloshard.agent.transaction.TransactionTable;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import java.util.List;
 
@@ -18,6 +19,7 @@ public final class Recovery implements AutoCloseable {
   /** Must be called before the agent activates a shard. */
   public static Recovery install(AgentContext agent) {
     RuntimeIsolationHost.registerControlMethods(agent);
+    TransactionTable.registerControlMethods(agent);
     var cluster = new AgentRecoveryCluster(agent);
     var detector = new DeadlockDetector(agent);
     var collector = new DecisionCollector(cluster);

@@ -183,7 +183,13 @@ final class PinnedBackend {
     CompletableFuture<Backend> acquired =
         request instanceof PendingStatement statement && statement.getAccess() == Access.DDL
             ? shard.pool().acquireForDdl(purpose, settings, sessionId)
-            : shard.pool().acquireForSession(purpose, settings, sessionId);
+            : shard
+                .pool()
+                .acquireForSession(
+                    purpose,
+                    settings,
+                    sessionId,
+                    request instanceof PendingStatement first ? first.profile : null);
     acquiring = true;
     request.abortHandler = () -> acquired.completeExceptionally(request.abortError);
     return acquired

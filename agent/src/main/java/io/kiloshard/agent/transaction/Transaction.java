@@ -4,12 +4,10 @@ import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
-import io.kiloshard.agent.admission.RowQueues;
 import io.kiloshard.agent.admission.RowQueues.Turn;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.cache.ReplyFence;
-import io.kiloshard.agent.commit.AsynchronousCommits;
 import io.kiloshard.agent.commit.CommitPipeline;
 import io.kiloshard.agent.escrow.EscrowPart;
 import io.kiloshard.agent.escrow.ShardEscrow;
@@ -21,7 +19,6 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Isolation;
-import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.ShardCall;
@@ -34,17 +31,14 @@ import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
-import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -59,18 +53,20 @@ public final class Transaction extends TransactionPart implements Admission.Owne
 
   private final ShardResources shard;
   private final TableDrains tableDrains;
-  private final PinnedBackend backend;
-  private final SessionLockHolder sessionLock;
-  private final EscrowPart escrow;
+  final PinnedBackend backend;
+  final SessionLockHolder sessionLock;
+  final EscrowPart escrow;
 
   private final IsolationCheck isolationCheck;
   private final FetchAdmission fetchAdmission;
+  private final CommitChecks commitChecks;
+  private final RowContention contention;
 
-  private long sessionId;
+  long sessionId;
   boolean isAutocommit;
   TableSet usedTables = TableSet.EMPTY;
 
-  private @Nullable PendingStatement lastStatement;
+  @Nullable PendingStatement lastStatement;
   private @Nullable PendingRequest lastFetch;
 
   private BucketGate.@Nullable Ticket ticket;
@@ -78,14 +74,9 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   private int statementCount;
   private boolean changesCatalog;
   private boolean changesSchema;
-  private boolean mayPrepareSlowly;
+  boolean mayPrepareSlowly;
   private boolean needsVisibleCommit;
-  private boolean isContended;
   private boolean hasCalledNextval;
-  private boolean hasCheckedConstraints;
-
-  /** Whether the next holder of a contended row can probably continue before this one's flush. */
-  private boolean commitsAsynchronously;
 
   Transaction(
       ShardResources shard,
@@ -93,6 +84,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
       ShardEscrow shardEscrow,
       TableDrains tableDrains,
       SharedSessionLocks sharedLocks,
+      RowStatistics rowStatistics,
       TransactionId id,
       Object origin) {
     super(table, id);
@@ -105,6 +97,8 @@ public final class Transaction extends TransactionPart implements Admission.Owne
     escrow = new EscrowPart(shardEscrow, id, new EscrowBackend(backend));
     isolationCheck = new IsolationCheck(shard.isolation());
     fetchAdmission = new FetchAdmission(shard);
+    commitChecks = new CommitChecks(shard, backend, escrow, writes);
+    contention = new RowContention(rowStatistics);
   }
 
   /** Makes cutovers wait for this transaction. A statement that runs alone has its own ticket. */
@@ -135,7 +129,12 @@ public final class Transaction extends TransactionPart implements Admission.Owne
       enqueueOpenRequest(statement, () -> sessionLock.runCheck(statement));
       return;
     }
-    enqueueOpenRequest(statement, () -> Admission.admitStatement(shard, statement, this));
+    enqueueOpenRequest(
+        statement,
+        () -> {
+          contention.recordRequest(statement);
+          Admission.admitStatement(shard, statement, this);
+        });
   }
 
   /** Tests whether this transaction exists only to hold or await a session-level advisory lock. */
@@ -219,6 +218,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
     isAutocommit = true;
     lastStatement = statement;
     recordWrites(statement);
+    contention.recordRequest(statement);
     enqueueRequest(
         statement,
         () ->
@@ -245,14 +245,15 @@ public final class Transaction extends TransactionPart implements Admission.Owne
         statement,
         statement.createCommand(),
         (reply, stale) -> {
+          contention.recordReply(statement, reply);
           ShardReply validReply =
               stale && statement.getAccess() != Access.MAINTENANCE
                   ? new NotExecuted(Reason.STALE_CATALOG)
                   : reply;
           if (statement.needsCommit() && validReply instanceof Completed result) {
             shard.restartOnFailure(
-                checkConstraints(statement)
-                    .thenCompose(error -> probeWaiters(statement).thenApply(_ -> error))
+                commitChecks
+                    .runChecks(statement, /* end= */ null, changesCatalog, ticket)
                     .thenAccept(
                         error -> {
                           if (error == null) {
@@ -332,56 +333,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   @Override
   protected CompletableFuture<@Nullable SqlException> acquireCommitLocks(
       PendingRequest request, End end) {
-    return lockAndCheck(request, end)
-        .thenCompose(error -> probeWaiters(request).thenApply(_ -> error));
-  }
-
-  private CompletableFuture<Void> probeWaiters(PendingRequest request) {
-    CompletableFuture<Void> probed = shard.snapshotProbes().probeBeforeCommit(writes.getUnion());
-    if (probed.isDone()) {
-      return probed;
-    }
-    request.beginExecution(WaitReason.SNAPSHOT_PROBE);
-    return probed.thenRun(() -> request.beginWait(WaitReason.COMMIT));
-  }
-
-  private CompletableFuture<@Nullable SqlException> lockAndCheck(PendingRequest request, End end) {
-    if (!escrow.isUsed()) {
-      return checkConstraints(request);
-    }
-    boolean allowsGroup =
-        end.step() != Step.PREPARE && end.decisionShardIds().contains(end.shardId());
-    return escrow
-        .prepareCommit(request, allowsGroup)
-        .thenCompose(
-            error ->
-                error == null && request.abortError == null
-                    ? checkConstraints(request)
-                    : CompletableFuture.completedFuture(error));
-  }
-
-  /**
-   * Runs the deferred checks before the transaction gets its timestamp. They can wait for locks and
-   * read later commits, and the commit itself cannot be cancelled.
-   */
-  private CompletableFuture<@Nullable SqlException> checkConstraints(PendingRequest request) {
-    boolean hasChecks =
-        shard
-            .deferrableTables()
-            .find(shard.runtime().getCatalog())
-            .intersects(writes.getUnion().tables());
-    boolean needsCheck = !hasCheckedConstraints && (hasChecks || changesCatalog);
-    hasCheckedConstraints |= needsCheck;
-    return needsCheck
-        ? backend
-            .checkConstraints(request)
-            .thenApply(
-                error ->
-                    error == null
-                        ? null
-                        : ForeignKeyErrors.translateFailure(new Failed(error), shard, ticket)
-                            .error())
-        : CompletableFuture.completedFuture(null);
+    return commitChecks.runChecks(request, end, changesCatalog, ticket);
   }
 
   @Override
@@ -402,7 +354,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   @Override
   protected CompletableFuture<ShardReply> sendCommit(long timestamp, List<End> decisions) {
     CommitPipeline commits = shard.commits();
-    if (!commitsAsynchronously || changesCatalog || escrow.isUsed()) {
+    if (!contention.hasProvisionalSuccessor() || changesCatalog || escrow.isUsed()) {
       return publishCommit(
           timestamp,
           () -> backend.endTransaction(open -> commits.commit(open, timestamp, decisions, writes)));
@@ -428,7 +380,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   @Override
   protected CompletableFuture<ShardReply> sendCommitPrepared(
       PreparedName name, long timestamp, boolean isAwaited) {
-    boolean isUrgent = isAwaited || isContended || needsVisibleCommit;
+    boolean isUrgent = isAwaited || contention.hasSuccessor() || needsVisibleCommit;
     return publishCommit(
         timestamp, () -> shard.commits().commitPrepared(name, timestamp, isUrgent));
   }
@@ -457,6 +409,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
 
   @Override
   protected void releaseResources(boolean isCommitted) {
+    contention.releaseRows();
     escrow.releaseReservations(isCommitted);
     shard.restartOnFailure(sessionLock.releaseSharedLock());
     tableDrains.endTransaction(this);
@@ -465,69 +418,6 @@ public final class Transaction extends TransactionPart implements Admission.Owne
     if (ticket != null) {
       ticket.release();
     }
-  }
-
-  Optional<TransactionControl.BackendUse> describeBackend(long nowNanos) {
-    RowQueues.Waiter waiter = findRowWaiter();
-    TransactionId headId = waiter != null && waiter.sharesBlockers() ? waiter.findHeadId() : null;
-    Set<TransactionId> blockerIds = escrow.findBlockers();
-    String sharedKey = sessionLock.findSharedKey();
-    if (backend.getPid() == 0
-        && sharedKey == null
-        && !backend.isWaitingForPool()
-        && headId == null
-        && !escrow.isUsed()
-        && blockerIds.isEmpty()) {
-      return Optional.empty();
-    }
-    PendingRequest currentRequest = getCurrentRequest();
-    long statementMillis =
-        currentRequest == null
-            ? 0
-            : TimeUnit.NANOSECONDS.toMillis(nowNanos - currentRequest.receivedNanos);
-    return Optional.of(
-        new TransactionControl.BackendUse(
-            backend.getPid(),
-            id,
-            sessionId,
-            isAutocommit,
-            !isOpen(),
-            backend.isWaitingForPool(),
-            backend.isForLaterShard(),
-            statementMillis,
-            headId,
-            blockerIds,
-            sharedKey,
-            lastStatement != null && lastStatement.isValidatedWrite()));
-  }
-
-  /** Describes a transaction that waits in the agent, or has reservations and no backend. */
-  Optional<OldTransactions.Entry> describeState(long nowNanos) {
-    RowQueues.Waiter waiter = findRowWaiter();
-    TransactionId headId = waiter == null ? null : waiter.findHeadId();
-    Set<TransactionId> blockerIds = headId == null ? escrow.findBlockers() : Set.of(headId);
-    return lastStatement == null || (blockerIds.isEmpty() && !escrow.commitsInGroup())
-        ? Optional.empty()
-        : Optional.of(
-            new OldTransactions.Entry(
-                id.toString(),
-                TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),
-                lastStatement.request.settings().getUser(),
-                blockerIds.isEmpty() ? "idle in transaction" : "waiting for a row",
-                blockerIds.stream().map(TransactionId::toString).sorted().toList(),
-                lastStatement.profile.statement.sql()));
-  }
-
-  private RowQueues.@Nullable Waiter findRowWaiter() {
-    return getCurrentRequest() instanceof PendingStatement statement ? statement.rowWaiter : null;
-  }
-
-  Optional<TransactionControl.PreparedTransaction> describePrepared(long nowNanos) {
-    return Optional.ofNullable(getPreparedName())
-        .map(
-            name ->
-                new TransactionControl.PreparedTransaction(
-                    name, Duration.ofNanos(nowNanos - getPreparedNanos()), mayPrepareSlowly));
   }
 
   private void runStatement(PendingStatement statement) {
@@ -605,19 +495,17 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   }
 
   private ShardReply addHints(PendingStatement statement, ShardReply reply) {
+    boolean isContended = contention.recordReply(statement, reply);
     if (!statement.mayWrite() || !(reply instanceof Completed completed)) {
       return reply;
     }
-    isContended |= statement.hasWaitedForRow();
-    commitsAsynchronously |=
-        statement.hasWaitedForRow() && AsynchronousCommits.isProvisional(statement.request, reply);
     if (escrow.hasReservations()) {
       return completed.withHints(
           escrow.sharesRow()
               ? Set.of(CommitHint.HAS_RESERVATIONS, CommitHint.CONTENDED)
               : Set.of(CommitHint.HAS_RESERVATIONS));
     }
-    if (statement.hasWaitedForRow() || escrow.commitsInGroup()) {
+    if (isContended || escrow.commitsInGroup()) {
       return completed.withHints(Set.of(CommitHint.CONTENDED));
     }
     return shard.pacer().isHostBusy() ? completed.withHints(Set.of(CommitHint.HOST_BUSY)) : reply;

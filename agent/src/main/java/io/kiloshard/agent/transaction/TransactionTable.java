@@ -7,11 +7,15 @@ import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.HotRows;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
@@ -31,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +52,7 @@ public final class TransactionTable implements TransactionControl {
   private final PartTable<Transaction> parts;
   private final TableDrains tableDrains;
   private final SharedSessionLocks sharedLocks;
+  private final RowStatistics rowStatistics = new RowStatistics();
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
   private volatile boolean hasLongTransaction;
@@ -66,6 +72,27 @@ public final class TransactionTable implements TransactionControl {
             shard.requests(),
             shard.runtime().getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
     tableDrains = new TableDrains(shard.runtime().getEventLoop(), parts);
+  }
+
+  /** Lets the controller ask for the hot rows of this agent's shards. */
+  public static void registerControlMethods(AgentContext agent) {
+    agent
+        .getControlMethods()
+        .registerMethod(
+            HotRows.METHOD,
+            Empty.class,
+            _ ->
+                new HotRows(
+                    agent.listShards().stream()
+                        .collect(
+                            Collectors.toMap(
+                                ShardRuntime::getShardId, TransactionTable::listHotRows))));
+  }
+
+  private static List<HotRows.Entry> listHotRows(ShardRuntime runtime) {
+    RowStatistics statistics = runtime.getService(TransactionTable.class).rowStatistics;
+    return runtime.callOnLoop(
+        () -> statistics.listHotRows(runtime.getCatalog(), Environment.getNanos()));
   }
 
   public boolean isEmpty(boolean ignoresSessionLocks) {
@@ -193,7 +220,9 @@ public final class TransactionTable implements TransactionControl {
   @Override
   public List<BackendUse> listBackends() {
     return hasLongTransaction
-        ? describeTransactions(transaction -> transaction.describeBackend(parts.host.getNanos()))
+        ? describeTransactions(
+            transaction ->
+                TransactionDescriptions.describeBackend(transaction, parts.host.getNanos()))
         : List.of();
   }
 
@@ -204,12 +233,15 @@ public final class TransactionTable implements TransactionControl {
 
   @Override
   public List<OldTransactions.Entry> listWithoutBackend() {
-    return describeTransactions(transaction -> transaction.describeState(parts.host.getNanos()));
+    return describeTransactions(
+        transaction -> TransactionDescriptions.describeState(transaction, parts.host.getNanos()));
   }
 
   @Override
   public List<PreparedTransaction> listPrepared() {
-    return describeTransactions(transaction -> transaction.describePrepared(parts.host.getNanos()));
+    return describeTransactions(
+        transaction ->
+            TransactionDescriptions.describePrepared(transaction, parts.host.getNanos()));
   }
 
   @Override
@@ -263,6 +295,6 @@ public final class TransactionTable implements TransactionControl {
 
   private Transaction createTransaction(TransactionId id, Object origin) {
     return parts.addPart(
-        new Transaction(shard, parts, escrow, tableDrains, sharedLocks, id, origin));
+        new Transaction(shard, parts, escrow, tableDrains, sharedLocks, rowStatistics, id, origin));
   }
 }

@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Show nodes, shards, slow machines, bucket moves, and old and unresolved transactions.")
+        "Show nodes, shards, slow machines, bucket moves, hot rows, and old and unresolved transactions.")
 final class StatusCommand implements Callable<Integer> {
   private static final ClusterStatus UNKNOWN_STATUS =
       new ClusterStatus(
@@ -48,6 +48,7 @@ final class StatusCommand implements Callable<Integer> {
           MovePlan.EMPTY,
           List.of(),
           Map.of(),
+          List.of(),
           List.of(),
           List.of(),
           List.of());
@@ -264,6 +265,7 @@ final class StatusCommand implements Callable<Integer> {
                 transaction.state(),
                 transaction.blockedBy().isEmpty() ? "-" : String.join(",", transaction.blockedBy()),
                 transaction.query()));
+    printHotRows(output, status.hotRows());
     if (!status.shards().isEmpty()) {
       output.printf(
           "Routing version %d%s; %d buckets to move%s; %d unresolved transactions%n",
@@ -273,5 +275,20 @@ final class StatusCommand implements Callable<Integer> {
           status.plan().paused() ? " (paused)" : "",
           status.unresolvedTransactions().size());
     }
+  }
+
+  private static void printHotRows(PrintWriter output, List<ClusterStatus.HotRow> rows) {
+    TextTable.printTable(
+        output,
+        List.of("HOT ROW", "TABLE", "SHARD", "WAITS/S", "WAITERS", "ESCROW WOULD HELP"),
+        rows,
+        row ->
+            List.of(
+                row.key(),
+                row.table(),
+                row.shard(),
+                Math.round(row.waitsPerSecond()),
+                "%.1f".formatted(row.meanWaiterCount()),
+                row.escrowCandidates().isEmpty() ? "-" : String.join(",", row.escrowCandidates())));
   }
 }

@@ -5,6 +5,7 @@ import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.HotRows;
 import io.kiloshard.core.shard.LoadReport;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
@@ -72,6 +73,11 @@ public final class AgentClient {
   public Map<Integer, List<OldTransactions.Entry>> fetchOldTransactions(RoutingTable table) {
     return fetchFromAgents(
         table, OldTransactions.METHOD, OldTransactions.class, OldTransactions::entriesByShard);
+  }
+
+  /** Returns the rows with the longest lock waits by shard ID. */
+  public Map<Integer, List<HotRows.Entry>> fetchHotRows(RoutingTable table) {
+    return fetchFromAgents(table, HotRows.METHOD, HotRows.class, HotRows::entriesByShard);
   }
 
   /** Returns the statement counters by shard ID. */

@@ -23,6 +23,7 @@ public record ClusterStatus(
     Map<String, String> jobErrors,
     List<Transaction> unresolvedTransactions,
     List<OldTransaction> oldTransactions,
+    List<HotRow> hotRows,
     List<SlowMachine> slowMachines) {
   public static final String METHOD = "controller.get_status";
 
@@ -124,6 +125,15 @@ public record ClusterStatus(
       String state,
       List<String> blockedBy,
       String query) {}
+
+  /** An entry of {@link io.kiloshard.core.shard.HotRows} with the name of its shard. */
+  public record HotRow(
+      String table,
+      String key,
+      String shard,
+      double waitsPerSecond,
+      double meanWaiterCount,
+      List<String> escrowCandidates) {}
 
   public Shard getShard(String name) {
     return findShard(name)

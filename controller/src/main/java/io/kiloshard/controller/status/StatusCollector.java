@@ -27,6 +27,8 @@ public final class StatusCollector {
   /** A younger prepared transaction is an ordinary commit in progress. */
   private static final long MIN_UNRESOLVED_AGE_MILLIS = 1000;
 
+  private static final int MAX_HOT_ROW_COUNT = 10;
+
   private final ClusterState state;
   private final AgentClient agents;
   private final LoadMonitor loadMonitor;
@@ -65,6 +67,7 @@ public final class StatusCollector {
         state.getCachedJobErrors(),
         listTransactions(table),
         listOldTransactions(table),
+        listHotRows(table),
         listSlowMachines(table));
   }
 
@@ -190,6 +193,25 @@ public final class StatusCollector {
             });
     transactions.sort(Comparator.comparingLong(ClusterStatus.OldTransaction::ageMillis).reversed());
     return transactions;
+  }
+
+  private List<ClusterStatus.HotRow> listHotRows(RoutingTable table) {
+    return agents.fetchHotRows(table).entrySet().stream()
+        .flatMap(
+            shard ->
+                shard.getValue().stream()
+                    .map(
+                        entry ->
+                            new ClusterStatus.HotRow(
+                                entry.table(),
+                                entry.key(),
+                                getShardName(table, shard.getKey()),
+                                entry.waitsPerSecond(),
+                                entry.meanWaiterCount(),
+                                entry.escrowCandidates())))
+        .sorted(Comparator.comparingDouble(ClusterStatus.HotRow::meanWaiterCount).reversed())
+        .limit(MAX_HOT_ROW_COUNT)
+        .toList();
   }
 
   private static String getShardName(RoutingTable table, int shardId) {

@@ -47,7 +47,7 @@ public record PreparedName(
                 TransactionId.parse(matcher.group(1)),
                 Arrays.stream(matcher.group(2).split(",")).map(Integer::valueOf).toList(),
                 matcher.group(3) == null ? VERSION_1_TIMESTAMP : Long.parseLong(matcher.group(3)),
- Objects.requireNonNullElse(matcher.group(4), "")))
+                Objects.requireNonNullElse(matcher.group(4), "")))
         .filter(parsed -> parsed.toString().equals(name));
   }
 
@@ -62,6 +62,12 @@ public record PreparedName(
         decisionShardIds.stream().map(String::valueOf).collect(Collectors.joining(","));
     return proposal == VERSION_1_TIMESTAMP
         ? "kiloshard1:" + transactionId + ":" + shardIds
-        : "kiloshard2:" + transactionId + ":" + shardIds + ":" + proposal + (footprint.isEmpty() ? "" : ":" + footprint);
+        : "kiloshard2:"
+            + transactionId
+            + ":"
+            + shardIds
+            + ":"
+            + proposal
+            + (footprint.isEmpty() ? "" : ":" + footprint);
   }
 }

@@ -24,7 +24,7 @@ public record RowTarget(
     List<Term> increments,
     List<Guard> guards,
     @Nullable LockQuery lockQuery,
- List<String> escrowCandidates) {
+    List<String> escrowCandidates) {
   public static final String NO_INDEX = "";
 
   /**
@@ -101,7 +101,8 @@ public record RowTarget(
       renumbered.add(
           new KeyOperand(key.columnTypeOid(), new Operand(key.value().constant(), index)));
     }
-    var target = new RowTarget(table, indexName, renumbered, List.of(), List.of(), null, escrowCandidates);
+    var target =
+        new RowTarget(table, indexName, renumbered, List.of(), List.of(), null, escrowCandidates);
     return lockQuery == null || !sources.containsAll(lockQuery.parameterIndexes())
         ? target
         : target.withLockQuery(

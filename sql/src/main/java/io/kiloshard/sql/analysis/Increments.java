@@ -1,8 +1,7 @@
 package io.kiloshard.sql.analysis;
 
-import java.util.stream.Stream;
-import io.kiloshard.core.catalog.EscrowColumn;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.EscrowColumn;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
@@ -16,6 +15,7 @@ import io.kiloshard.sql.syntax.Expression.Operation;
 import io.kiloshard.sql.syntax.Modification;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,9 @@ public record Increments(Analysis analysis, Table table, int[] parameterTypes) {
         Stream.concat(extended.increments().stream(), extended.guards().stream().map(Guard::term))
             .map(Term::column)
             .distinct()
-            .filter(name -> table.escrowColumns().stream().noneMatch(column -> column.name().equals(name)))
+            .filter(
+                name ->
+                    table.escrowColumns().stream().noneMatch(column -> column.name().equals(name)))
             .toList();
     if (undeclared.isEmpty()) {
       return extended;
@@ -125,9 +127,7 @@ public record Increments(Analysis analysis, Table table, int[] parameterTypes) {
     SourceColumn reference =
         expression instanceof ColumnReference ? analysis.root().findColumn(expression) : null;
     Column column = reference == null ? null : reference.findDefinition();
-    return column != null
-            && amount != null
-            && EscrowColumn.isSupportedFor(column)
+    return column != null && amount != null && EscrowColumn.isSupportedFor(column)
         ? new Term(column.name(), subtracts, amount)
         : null;
   }

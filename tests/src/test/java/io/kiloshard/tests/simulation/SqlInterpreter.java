@@ -259,8 +259,7 @@ final class SqlInterpreter {
     } else if (sql.contains("set_config($1, $2,")) {
       (sql.endsWith("true)") ? localSettings : sessionSettings)
           .put(parameters.get(0), parameters.get(1));
-    } else if (!sql.equals("SELECT")
-        && !sql.contains("write_wal()")) {
+    } else if (!sql.equals("SELECT") && !sql.contains("write_wal()")) {
       throw new UnsupportedOperationException("unknown query: " + sql);
     }
     return QueryResult.ofRow();
