@@ -35,6 +35,7 @@ public final class Fence {
   private final PreparedName name;
 
   private final List<Waiter> waiters = new ArrayList<>();
+  private CompletableFuture<Void> hasWaiter = new CompletableFuture<>();
 
   /** The commit timestamp if {@code isDecided}, and else a lower bound. */
   private long timestamp;
@@ -95,8 +96,12 @@ public final class Fence {
     return name;
   }
 
-  public boolean hasWaiters() {
-    return !waiters.isEmpty();
+  /** Returns a future that completes once some request waits for the part. */
+  public CompletableFuture<Void> awaitWaiter() {
+    if (waiters.isEmpty() && hasWaiter.isDone()) {
+      hasWaiter = new CompletableFuture<>();
+    }
+    return hasWaiter;
   }
 
   long getTimestamp() {
@@ -169,6 +174,7 @@ public final class Fence {
     }
     var waiter = new Waiter(condition, new CompletableFuture<>());
     waiters.add(waiter);
+    hasWaiter.complete(null);
     if (delayMillis == 0) {
       sendInquiry();
     } else {
