@@ -1,7 +1,5 @@
 package io.kiloshard.agent.commit;
 
-import io.kiloshard.core.concurrent.Experiment;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
@@ -33,7 +31,6 @@ import java.util.function.Supplier;
  * step can be cancelled. Confined to the event loop.
  */
 public final class CommitPipeline {
-  private static final ShardStatement LOCK = Command.createStatement("SELECT pg_catalog.count(pg_catalog.pg_try_advisory_xact_lock_shared(1263748608 OPERATOR(pg_catalog.+) number::pg_catalog.int4, word)) FROM pg_catalog.unnest($1::pg_catalog.int4[]) WITH ORDINALITY words (word, number)");
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
   private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
   private static final ShardStatement SKIP_FLUSH =
@@ -62,7 +59,7 @@ public final class CommitPipeline {
     this.counter = counter;
     partnerCounters = runtime.getAgent().getPartnerCounters();
     asynchronousCommits = new AsynchronousCommits(runtime, pool);
-    preparedCommits = new PreparedCommitQueue(runtime.getEventLoop(), this::commitPreparedGroup);
+    preparedCommits = new PreparedCommitQueue(this::commitPreparedGroup);
   }
 
   public AsynchronousCommits getAsynchronousCommits() {
@@ -79,7 +76,7 @@ public final class CommitPipeline {
     Command record = CommitRecords.createCommitRecord(timestamp, decisions);
     List<Command> commands =
         transaction.backend().isInTransaction()
-            ? ((Experiment.getValue("bare") & 2) != 0 ? List.of(new Command(COMMIT)) : List.of(record, new Command(COMMIT)))
+            ? List.of(record, new Command(COMMIT))
             : List.of(record);
     return runLastExchange(transaction, commands)
         .thenApply(error -> createCommitReply(error, record, writes));
@@ -100,13 +97,7 @@ public final class CommitPipeline {
       OpenTransaction transaction, PreparedName name, WriteSet writes) {
     Command record = CommitRecords.createPrepareRecord(name);
     List<Command> commands =
-        new ArrayList<>(List.of(record, Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'")));
-    if ((Experiment.getValue("bare") & 1) != 0) {
-      commands.removeFirst();
-    }
-    if (Experiment.getValue("locks") == 1) {
-      commands.addFirst(new Command(LOCK, Parameters.ofText("{259," + (int) name.proposal() + ",77}")));
-    }
+        List.of(record, Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"));
     return runLastExchange(transaction, commands)
         .thenApply(
             error -> {
@@ -120,8 +111,8 @@ public final class CommitPipeline {
 
   /** {@code isAwaited} tells whether a client or another transaction is known to wait for it. */
   public CompletableFuture<ShardReply> commitPrepared(
-      PreparedName name, long timestamp, CompletableFuture<Void> demand, long delayNanos) {
-    return preparedCommits.commitPart(new DecidedPart(name, timestamp), demand, delayNanos);
+      PreparedName name, long timestamp, boolean isAwaited) {
+    return preparedCommits.commitPart(new DecidedPart(name, timestamp), isAwaited);
   }
 
   public CompletableFuture<ShardReply> rollBackPrepared(PreparedName name) {
@@ -143,9 +134,6 @@ public final class CommitPipeline {
     List<PreparedName> names = parts.stream().map(DecidedPart::name).toList();
     Command record = CommitRecords.createDecisionRecord(parts, findPartnerCounters(names));
     var commands = new ArrayList<>(List.of(new Command(BEGIN), record, new Command(COMMIT)));
-    if ((Experiment.getValue("bare") & 4) != 0) {
-      commands.clear();
-    }
     names.forEach(name -> commands.add(Command.ofUnprepared("COMMIT PREPARED '" + name + "'")));
     return pool.runReserved(BackendPool.SUPERUSER_SETTINGS, commands)
         .thenApply(

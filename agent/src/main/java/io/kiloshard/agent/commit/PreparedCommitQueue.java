@@ -1,9 +1,5 @@
 package io.kiloshard.agent.commit;
 
-import io.netty.channel.EventLoop;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.agent.commit.CommitRecords.DecidedPart;
 import io.kiloshard.core.shard.ShardReply;
 import java.util.ArrayList;
@@ -25,38 +21,25 @@ final class PreparedCommitQueue {
   private final List<QueuedCommit> queue = new ArrayList<>();
   private int runningCount;
 
-  private final EventLoop loop;
-  private @Nullable Future<?> timer;
-
-  PreparedCommitQueue(EventLoop loop, Function<List<DecidedPart>, CompletableFuture<ShardReply>> groupSender) {
-    this.loop = loop;
+  PreparedCommitQueue(Function<List<DecidedPart>, CompletableFuture<ShardReply>> groupSender) {
     this.groupSender = groupSender;
   }
 
   /** If the future fails, the caller must restart the shard's runtime. */
-  CompletableFuture<ShardReply> commitPart(DecidedPart part, CompletableFuture<Void> demand, long delayNanos) {
+  CompletableFuture<ShardReply> commitPart(DecidedPart part, boolean isAwaited) {
     var commit = new QueuedCommit(part, new CompletableFuture<>());
-    if (demand.isDone()) {
+    if (isAwaited) {
       sendGroup(List.of(commit));
-      return commit.reply();
-    }
-    queue.add(commit);
-    if ((runningCount == 0 && delayNanos == 0) || queue.size() == MAX_GROUP_SIZE) {
-      sendQueue();
-    } else if (delayNanos > 0) {
-      if (timer == null) {
-        timer = loop.schedule(this::sendQueue, delayNanos, TimeUnit.NANOSECONDS);
+    } else {
+      queue.add(commit);
+      if (runningCount == 0 || queue.size() == MAX_GROUP_SIZE) {
+        sendQueue();
       }
-      demand.thenRun(() -> { if (queue.contains(commit)) { sendQueue(); } });
     }
     return commit.reply();
   }
 
   private void sendQueue() {
-    if (timer != null) {
-      timer.cancel(false);
-      timer = null;
-    }
     List<QueuedCommit> group = List.copyOf(queue);
     queue.clear();
     sendGroup(group);
@@ -73,7 +56,7 @@ final class PreparedCommitQueue {
                 return;
               }
               runningCount--;
-              if (!queue.isEmpty() && timer == null) {
+              if (!queue.isEmpty()) {
                 sendQueue();
               }
               group.forEach(commit -> commit.reply().complete(reply));

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.core.concurrent.Experiment;
 import io.kiloshard.agent.durability.CommitLogRecord.Entry;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +30,7 @@ final class CommitLogRecorder implements CommitRecorder {
 
   @Override
   public CompletableFuture<Void> recordCommits() {
-    if (history.getVersion() != lastWriteVersion && (Experiment.getValue("bare") & 8) == 0) {
+    if (history.getVersion() != lastWriteVersion) {
       int shardId = runtime.getShardId();
       RecentCommits recentCommits = history.getRecentCommits();
       var commits =

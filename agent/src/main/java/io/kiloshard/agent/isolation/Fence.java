@@ -35,7 +35,6 @@ public final class Fence {
   private final PreparedName name;
 
   private final List<Waiter> waiters = new ArrayList<>();
-  private CompletableFuture<Void> hasWaiter = new CompletableFuture<>();
 
   /** The commit timestamp if {@code isDecided}, and else a lower bound. */
   private long timestamp;
@@ -96,12 +95,8 @@ public final class Fence {
     return name;
   }
 
-  /** Returns a future that completes once some request waits for the part. */
-  public CompletableFuture<Void> awaitWaiter() {
-    if (waiters.isEmpty() && hasWaiter.isDone()) {
-      hasWaiter = new CompletableFuture<>();
-    }
-    return hasWaiter;
+  public boolean hasWaiters() {
+    return !waiters.isEmpty();
   }
 
   long getTimestamp() {
@@ -174,7 +169,6 @@ public final class Fence {
     }
     var waiter = new Waiter(condition, new CompletableFuture<>());
     waiters.add(waiter);
-    hasWaiter.complete(null);
     if (delayMillis == 0) {
       sendInquiry();
     } else {

@@ -1,7 +1,5 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.concurrent.Experiment;
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
@@ -356,7 +354,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   @Override
   protected CompletableFuture<ShardReply> sendCommit(long timestamp, List<End> decisions) {
     CommitPipeline commits = shard.commits();
-    if (!contention.hasProvisionalSuccessor() || Experiment.getValue("sync") == 1 || changesCatalog || escrow.isUsed()) {
+    if (!contention.hasProvisionalSuccessor() || changesCatalog || escrow.isUsed()) {
       return publishCommit(
           timestamp,
           () -> backend.endTransaction(open -> commits.commit(open, timestamp, decisions, writes)));
@@ -381,11 +379,10 @@ public final class Transaction extends TransactionPart implements Admission.Owne
 
   @Override
   protected CompletableFuture<ShardReply> sendCommitPrepared(
-      PreparedName name, long timestamp, CompletableFuture<Void> demand) {
-    boolean isUrgent = (contention.hasSuccessor() && Experiment.getValue("old") == 0) || needsVisibleCommit;
-    long delayNanos = Experiment.getValue("delay") * 1000L + (Environment.getNanos() - startNanos) * Experiment.getValue("percent") / 100;
+      PreparedName name, long timestamp, boolean isAwaited) {
+    boolean isUrgent = isAwaited || contention.hasSuccessor() || needsVisibleCommit;
     return publishCommit(
-        timestamp, () -> shard.commits().commitPrepared(name, timestamp, isUrgent ? CompletableFuture.allOf() : demand, delayNanos));
+        timestamp, () -> shard.commits().commitPrepared(name, timestamp, isUrgent));
   }
 
   @Override
@@ -498,7 +495,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   }
 
   private ShardReply addHints(PendingStatement statement, ShardReply reply) {
-    boolean isContended = contention.recordReply(statement, reply) && Experiment.getValue("nohint") == 0;
+    boolean isContended = contention.recordReply(statement, reply);
     if (!statement.mayWrite() || !(reply instanceof Completed completed)) {
       return reply;
     }

@@ -74,9 +74,9 @@ public abstract class TransactionPart {
   /** A failure has rolled back. */
   protected abstract CompletableFuture<ShardReply> sendPrepare(PreparedName name);
 
-  /** Must store a decision row first. {@code demand} completes once the fence has a waiter. */
+  /** Must store a decision row first. {@code isAwaited} tells whether the fence has waiters. */
   protected abstract CompletableFuture<ShardReply> sendCommitPrepared(
-      PreparedName name, long timestamp, CompletableFuture<Void> demand);
+      PreparedName name, long timestamp, boolean isAwaited);
 
   /** With {@code isWithdrawal}, the commit counter must reveal a disk that lacks the rollback. */
   protected abstract CompletableFuture<ShardReply> sendRollbackPrepared(
@@ -298,7 +298,7 @@ public abstract class TransactionPart {
               .awaitPreparedCommit(prepared, end.timestamp())
               .thenCompose(
                   timestamp ->
-                      sendCommitPrepared(prepared.getName(), timestamp, prepared.awaitWaiter())));
+                      sendCommitPrepared(prepared.getName(), timestamp, prepared.hasWaiters())));
     }
   }
 

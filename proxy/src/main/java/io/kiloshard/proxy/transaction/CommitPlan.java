@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.core.concurrent.Experiment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.TableSet;
@@ -48,7 +47,7 @@ public record CommitPlan(
     for (Participant participant : participants) {
       tablesByShard.put(participant.shardId, participant.writtenTables);
       bucketsByShard.put(participant.shardId, participant.writtenBuckets);
-      isOneRound &= switch (Experiment.getValue("protocol")) { case 1 -> true; case 2 -> false; case 3 -> !participant.hints.contains(CommitHint.CONTENDED); default -> participant.hints.isEmpty(); };
+      isOneRound &= participant.hints.isEmpty();
     }
     return new CommitPlan(
         tablesByShard,
@@ -59,9 +58,9 @@ public record CommitPlan(
 
   /** Only a decision shard can commit reservations in a group, without locking their rows. */
   private static int rankAsDecider(Participant participant) {
-    return (participant.mayBeReadOnly ? 0 : 16) + (Experiment.getValue("locker") == 1 && participant.locksRow ? 1 : 0)
-        + (participant.hints.contains(CommitHint.CONTENDED) ? 4 : 0)
-        + (participant.hints.contains(CommitHint.HAS_RESERVATIONS) ? 2 : 0);
+    return (participant.mayBeReadOnly ? 0 : 4)
+        + (participant.hints.contains(CommitHint.CONTENDED) ? 2 : 0)
+        + (participant.hints.contains(CommitHint.HAS_RESERVATIONS) ? 1 : 0);
   }
 
   boolean isOneRound() {

@@ -21,7 +21,6 @@ final class Participant {
   boolean written;
   boolean hasWrittenInReadWriteMode;
   boolean changesCatalog;
-  boolean locksRow;
 
   /** A part in read-only mode cannot store a decision. */
   boolean mayBeReadOnly;
@@ -55,7 +54,6 @@ final class Participant {
     changesCatalog |=
         write instanceof ShardRequest.Execute execute
             && execute.call().statement().access().changesCatalog();
-    locksRow |= write instanceof ShardRequest.Execute locking && locking.call().statement().effects().rowTarget() != null;
     writtenBuckets =
         write instanceof ShardRequest.Execute execute
                 && !execute.buckets().isEmpty()

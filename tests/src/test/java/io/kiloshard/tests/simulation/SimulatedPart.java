@@ -119,7 +119,7 @@ final class SimulatedPart extends TransactionPart {
 
   @Override
   protected CompletableFuture<ShardReply> sendCommitPrepared(
-      PreparedName name, long timestamp, CompletableFuture<Void> demand) {
+      PreparedName name, long timestamp, boolean isAwaited) {
     return agent
         .runOnDatabase(
             () -> {
