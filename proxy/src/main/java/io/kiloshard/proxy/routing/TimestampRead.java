@@ -141,7 +141,6 @@ final class TimestampRead {
     return transaction.hasWritten()
         && (transaction.getStagedCatalog() != null
             || effects.hasFlag(Effects.Flag.UNBATCHABLE)
-            || effects.hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)
             || transaction.getWrittenTables().intersects(effects.getAccessedTables()));
   }
 
