@@ -13,10 +13,12 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.GetTopology;
+import io.kiloshard.core.shard.ShardRequest.LeaseHistory;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
 import io.kiloshard.core.shard.ShardRequest.ReadSharedPage;
 import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.ShardRequest.RetainSnapshot;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.kiloshard.protocol.wire.Requests;
@@ -76,6 +78,12 @@ public final class ShardRequestCodec {
           new TakeCut(
               shardId, request.getTakeCut().getCutId(), request.getTakeCut().getTimestamp());
       case RELEASE_CUT -> new ReleaseCut(shardId, request.getReleaseCut().getCutId());
+      case RETAIN_SNAPSHOT -> {
+        Requests.RetainSnapshot retain = request.getRetainSnapshot();
+        yield new RetainSnapshot(
+            shardId, retain.getCutId(), retain.getTimestamp(), retain.getIsForTransaction());
+      }
+      case LEASE_HISTORY -> new LeaseHistory(shardId, request.getLeaseHistory().getAwaitsEnd());
       case KIND_NOT_SET -> throw new IllegalArgumentException("unknown kind of shard request");
     };
   }
@@ -109,6 +117,15 @@ public final class ShardRequestCodec {
       case TakeCut take ->
           builder.setTakeCut(
               Requests.TakeCut.newBuilder().setCutId(take.cutId()).setTimestamp(take.timestamp()));
+      case RetainSnapshot retain ->
+          builder.setRetainSnapshot(
+              Requests.RetainSnapshot.newBuilder()
+                  .setCutId(retain.cutId())
+                  .setTimestamp(retain.timestamp())
+                  .setIsForTransaction(retain.isForTransaction()));
+      case LeaseHistory lease ->
+          builder.setLeaseHistory(
+              Requests.LeaseHistory.newBuilder().setAwaitsEnd(lease.awaitsEnd()));
       case ReleaseCut release ->
           builder.setReleaseCut(Requests.ReleaseCut.newBuilder().setCutId(release.cutId()));
     };

@@ -1,7 +1,5 @@
 package io.kiloshard.agent.admission;
 
-import java.util.ArrayList;
-
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.isolation.WriteSet;
@@ -12,7 +10,10 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.TableSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +44,11 @@ public final class IsolationCheck {
     } else if (participation != null && participation.cutId() != 0) {
       // Writes and their constraint checks act on the newest rows.
       if (adoptCut(statement, participation.cutId())) {
-        passFences(statement, statement.mayWrite(), action);
+        awaitFile(statement, () -> passFences(statement, statement.mayWrite(), action));
       }
     } else if (scope != null && scope.cutId() != 0) {
       if (adoptCut(statement, scope.cutId())) {
-        action.run();
+        awaitFile(statement, action);
       }
     } else if (participation != null
         && participation.isolation() != Isolation.READ_COMMITTED
@@ -82,6 +83,20 @@ public final class IsolationCheck {
       statement.completeWithReply(SNAPSHOT_LOST);
     }
     return statement.cut != null;
+  }
+
+  /** The name of a file that was not written may still have the content of an earlier snapshot. */
+  private static void awaitFile(PendingStatement statement, Runnable action) {
+    CompletableFuture<Boolean> isWritten = Objects.requireNonNull(statement.cut).awaitFile();
+    statement.runAfter(
+        isWritten.thenRun(() -> {}),
+        () -> {
+          if (isWritten.join()) {
+            action.run();
+          } else {
+            statement.completeWithReply(SNAPSHOT_LOST);
+          }
+        });
   }
 
   private void passFences(PendingStatement statement, boolean readsNewestRows, Runnable action) {

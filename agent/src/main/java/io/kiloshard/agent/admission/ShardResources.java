@@ -44,6 +44,17 @@ public record ShardResources(
     runtime.restartOnFailure(step);
   }
 
+  /**
+   * Must precede the commit of a catalog change. A statement cannot read below its timestamp
+   * afterwards, whereas a transaction can, as in PostgreSQL, unless the shard joins with it.
+   */
+  public void recordCatalogCommit(long timestamp) {
+    isolation.getClock().raiseHorizon(timestamp);
+    if (!runtime.getCatalog().shardIds().contains(runtime.getShardId())) {
+      isolation.getTimestampHistory().forgetCommits(timestamp);
+    }
+  }
+
   /** Counts a rejected statement and returns its error. */
   public SqlException createOverloadError(String condition) {
     return createOverloadError(runtime, metrics, condition);

@@ -1,13 +1,12 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.shard.ShardRequest.Participation;
-
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.TimestampHistory;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots.Snapshot;
+import io.kiloshard.agent.snapshot.RetainedSnapshots;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.SqlException;
@@ -15,6 +14,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.micrometer.core.instrument.Counter;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -54,19 +54,18 @@ public final class TimestampReads {
   private final AgentClock agentClock;
   private final TimestampHistory history;
   private final ConstructedSnapshots snapshots;
+  private final RetainedSnapshots retainedSnapshots;
   private final Map<Outcome, Counter> counters = new EnumMap<>(Outcome.class);
 
-  /** Must be created before the shard's first commit. */
-  public TimestampReads(ShardResources shard) {
+  public TimestampReads(
+      ShardResources shard, ConstructedSnapshots snapshots, RetainedSnapshots retainedSnapshots) {
     this.shard = shard;
+    this.snapshots = snapshots;
+    this.retainedSnapshots = retainedSnapshots;
     ShardRuntime runtime = shard.runtime();
     clock = shard.isolation().getClock();
     agentClock = runtime.getAgent().getClock(runtime.getEventLoop());
     history = shard.isolation().getTimestampHistory();
-    snapshots = new ConstructedSnapshots(runtime, shard.pool(), shard.isolation());
-    history.enable();
-    runtime.startThread("snapshot-self-test", snapshots::runSelfTest);
-    shard.metrics().addGauge("constructs.snapshots", () -> snapshots.isAvailable() ? 1 : 0);
   }
 
   /** Runs a read through {@code executor}, which must give its statement the {@link Attempt}. */
@@ -100,12 +99,14 @@ public final class TimestampReads {
         .increment();
   }
 
+  private record Import(String name, Runnable release) {}
+
   /** One execution of a read. */
   public final class Attempt {
     private final long timestamp;
     private final long arrivalTime;
     private final boolean mayReadCurrentState;
-    private @Nullable Snapshot snapshot;
+    private @Nullable Import snapshot;
     private boolean isSnapshotKept;
     private boolean isAdmitted;
     private boolean isOutdated;
@@ -133,9 +134,7 @@ public final class TimestampReads {
     /** Runs {@code action}, or refuses the statement instead. */
     void admitStatement(PendingStatement statement, Runnable action) {
       Participation participation = statement.request.transaction();
-      if (!history.isEnabled()
-          || statement.mayWrite()
-          || participation != null && !participation.mayBegin()) {
+      if (statement.mayWrite() || participation != null && !participation.mayBegin()) {
         refuseStatement(statement, Outcome.UNSUPPORTED);
         return;
       }
@@ -156,19 +155,22 @@ public final class TimestampReads {
       if (statement.isFinished()
           || arrivalTime == ClusterClock.UNKNOWN
           || timestamp < clock.getHorizon()
-          || timestamp < agentClock.findHorizon(Math.max(timestamp, clock.getLastTimestamp()))) {
+          || timestamp < snapshots.findClockHorizon(timestamp)) {
         refuseStatement(statement, Outcome.BELOW_HORIZON);
         return;
       }
+      RetainedSnapshots.Lease retained = retainedSnapshots.findSnapshot(timestamp);
       CompletableFuture<Void> ready =
-          shard
-              .isolation()
-              .awaitCommitsUpTo(timestamp, statement.getFootprint())
-              .thenCompose(
-                  isResolved ->
-                      isResolved
-                          ? chooseSnapshot(statement)
-                          : refuseStatement(statement, Outcome.UNRESOLVED));
+          retained != null
+              ? importRetained(statement, retained)
+              : shard
+                  .isolation()
+                  .awaitCommitsUpTo(timestamp, statement.getFootprint())
+                  .thenCompose(
+                      unresolved ->
+                          unresolved.isEmpty()
+                              ? chooseSnapshot(statement)
+                              : refuseStatement(statement, Outcome.UNRESOLVED));
       if (!ready.isDone()) {
         var timeout =
             shard
@@ -202,17 +204,32 @@ public final class TimestampReads {
         return CompletableFuture.allOf();
       }
       return snapshots
-          .constructSnapshot(timestamp, rows)
-          .thenAccept(constructed -> adoptSnapshot(statement, constructed));
+          .constructSnapshot(timestamp, rows, CompletableFuture.allOf())
+          .thenCompose(
+              constructed ->
+                  ConstructedSnapshots.writeFile(constructed)
+                      .thenAccept(
+                          written ->
+                              adoptSnapshot(
+                                  statement,
+                                  written.map(Snapshot::getName),
+                                  () -> constructed.ifPresent(Snapshot::release))));
     }
 
-    private void adoptSnapshot(PendingStatement statement, Optional<Snapshot> constructed) {
-      if (constructed.isEmpty()) {
+    private CompletableFuture<Void> importRetained(
+        PendingStatement statement, RetainedSnapshots.Lease retained) {
+      return retained
+          .findName(statement.getFootprint())
+          .thenAccept(name -> adoptSnapshot(statement, name, retained::release));
+    }
+
+    private void adoptSnapshot(
+        PendingStatement statement, Optional<String> name, Runnable release) {
+      if (name.isEmpty() || statement.isFinished()) {
+        release.run();
         refuseStatement(statement, Outcome.NO_SNAPSHOT);
-      } else if (statement.isFinished()) {
-        constructed.get().release().run();
       } else {
-        snapshot = constructed.get();
+        snapshot = new Import(name.get(), release);
       }
     }
 

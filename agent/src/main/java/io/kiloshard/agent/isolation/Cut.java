@@ -44,6 +44,27 @@ public final class Cut {
     this.origin = origin;
   }
 
+  /** Makes the cut release {@code newLease}, at once if the cut is released already. */
+  public void adoptLease(SnapshotLease newLease) {
+    if (isReleased) {
+      newLease.release();
+    } else {
+      lease = newLease;
+    }
+  }
+
+  /** Makes a retained snapshot readable, except for the rows of {@code unresolved}. */
+  public void adoptSnapshot(String name, List<WriteSet> unresolved) {
+    snapshotName = name;
+    unresolvedWrites.addAll(unresolved);
+    isTaken = true;
+  }
+
+  /** Completes when {@link #getSnapshotName} can be imported, or with false. */
+  public CompletableFuture<Boolean> awaitFile() {
+    return lease == null ? CompletableFuture.completedFuture(true) : lease.awaitFile();
+  }
+
   /** Returns null if the cut is kept by holding commits. */
   public @Nullable String getSnapshotName() {
     return snapshotName;

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.isolation;
 
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.ShardRequest.RetainSnapshot;
 import io.kiloshard.core.shard.TableSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The cuts of one shard and the commits that they hold. A commit waits only for cuts that were
  * reserved before it arrived, so overlapping cuts cannot starve it.
  */
-final class Cuts {
+public final class Cuts {
   private static final CompletableFuture<Void> RELEASED = CompletableFuture.allOf();
 
   private record HeldCommit(
@@ -33,7 +34,34 @@ final class Cuts {
     return cutsById.get(cutId);
   }
 
-  boolean hasTransactionCut() {
+  /**
+   * Registers a retained snapshot, which holds no commit. Statements can read it after {@link
+   * Cut#adoptSnapshot}.
+   */
+  public Cut createRetention(RetainSnapshot request, Object origin) {
+    Cut cut =
+        createCut(
+            new ReserveCut(
+                request.shardId(),
+                request.cutId(),
+                TableSet.ALL,
+                /* holdsAllCommits= */ request.isForTransaction(),
+                /* ordersAllCommits= */ false,
+                /* exportsSnapshot= */ true,
+                /* timeoutMillis= */ 0,
+                /* isSerializable= */ false,
+                /* isDeferrable= */ false),
+            origin);
+    cut.endHold();
+    return cut;
+  }
+
+  public boolean hasCut(long cutId) {
+    return cutsById.containsKey(cutId);
+  }
+
+  /** Whether a transaction would lose its snapshot if the server stopped. */
+  public boolean hasTransactionCut() {
     return cutsById.values().stream().anyMatch(cut -> isForTransaction(cut.request));
   }
 
@@ -68,7 +96,7 @@ final class Cuts {
     }
   }
 
-  void releaseCut(Cut cut) {
+  public void releaseCut(Cut cut) {
     if (!cut.isReleased) {
       cut.isReleased = true;
       cutsById.remove(cut.request.cutId());
@@ -79,7 +107,8 @@ final class Cuts {
     }
   }
 
-  void releaseCuts(Object origin) {
+  /** Releases the cuts of a connection that has closed. */
+  public void releaseCuts(Object origin) {
     cutsById.values().stream()
         .filter(cut -> cut.origin.equals(origin))
         .toList()

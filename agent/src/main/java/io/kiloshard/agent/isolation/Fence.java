@@ -30,6 +30,9 @@ public final class Fence {
   /** Runs when a part that has been decided has ended. */
   Runnable commitListener = () -> {};
 
+  /** Whether an earlier epoch has prepared the part, so that its transaction ID is unknown. */
+  boolean isInherited;
+
   private final IsolationHost host;
   private final LongSupplier clock;
   private final PreparedName name;

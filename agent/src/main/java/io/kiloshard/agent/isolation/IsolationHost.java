@@ -15,6 +15,11 @@ public interface IsolationHost {
     /** Returns the name of a snapshot that is taken after this call. */
     CompletableFuture<String> exportSnapshot();
 
+    /** Completes when the exported name can be imported. It has false if that is impossible. */
+    default CompletableFuture<Boolean> awaitFile() {
+      return CompletableFuture.completedFuture(true);
+    }
+
     /** Whether one of {@code buckets} has moved to the shard since the lease began. */
     boolean predatesActivation(BucketSet buckets);
 

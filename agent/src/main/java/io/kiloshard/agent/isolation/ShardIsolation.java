@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.agent.isolation.CommitHistory.Commit;
 import io.kiloshard.agent.isolation.Decision.Outcome;
-import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ReadScope;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -86,19 +86,35 @@ public final class ShardIsolation {
     return timestampHistory;
   }
 
+  public Cuts getCuts() {
+    return cuts;
+  }
+
   /**
    * Makes all later commits follow {@code timestamp}. Completes when the earlier ones on {@code
-   * rows} are visible, or with false if a decision shard is unreachable.
+   * rows} are visible, except for the returned writes, whose decision shard is unreachable.
    */
-  public CompletableFuture<Boolean> awaitCommitsUpTo(long timestamp, Footprint rows) {
+  public CompletableFuture<List<WriteSet>> awaitCommitsUpTo(long timestamp, Footprint rows) {
     clock.observeTimestamp(timestamp);
     var unresolved = new ArrayList<WriteSet>();
     return awaitReachable(
             fences.stream().filter(fence -> fence.writes.mayChange(rows)).toList(),
             fence -> fence.awaitOrderAbove(timestamp),
             unresolved)
-        .thenCombine(
-            timestampHistory.awaitCommitsUpTo(timestamp, rows), (_, _) -> unresolved.isEmpty());
+        .thenCombine(timestampHistory.awaitCommitsUpTo(timestamp, rows), (_, _) -> unresolved);
+  }
+
+  /**
+   * Returns a test of whether a snapshot that PostgreSQL takes after this call has all commits up
+   * to a timestamp. The test is valid after {@link #awaitCommitsUpTo} that timestamp.
+   */
+  public LongPredicate markEndedCommits() {
+    List<Fence> present = List.copyOf(fences);
+    long endedTimestamp = timestampHistory.findEndedTimestamp();
+    return timestamp ->
+        timestamp <= endedTimestamp
+            && present.stream()
+                .noneMatch(fence -> fence.isDecided() && fence.getTimestamp() <= timestamp);
   }
 
   /** Whether a statement with {@code footprint} would have to wait in {@link #passFences}. */
@@ -208,6 +224,7 @@ public final class ShardIsolation {
   public Fence inheritFence(PreparedName name, WriteSet writes) {
     Fence fence = addFence(name, writes, TableSet.ALL);
     fence.markPrepared();
+    fence.isInherited = true;
     return fence;
   }
 
@@ -225,6 +242,9 @@ public final class ShardIsolation {
               written, fence.remoteTables, fence.writes.remoteBuckets, fence.writes.commitStartTime)
           .finish();
       fence.commitListener = timestampHistory.beginCommit(timestamp, fence.writes);
+      if (fence.isInherited) {
+        timestampHistory.forgetCommits(timestamp);
+      }
       fence.recordDecision(timestamp);
       if (fence.getName().isOneRound()) {
         rememberCommit(fence.getName().transactionId(), timestamp);
@@ -344,9 +364,7 @@ public final class ShardIsolation {
             fence -> fence.awaitPassage(() -> fence.isDecided() || fence.isUnreachable()),
             cut.unresolvedWrites);
     CompletableFuture<Void> leased =
-        request.exportsSnapshot()
-            ? host.leaseSnapshot().thenAccept(lease -> adoptLease(cut, lease))
-            : PASSED;
+        request.exportsSnapshot() ? host.leaseSnapshot().thenAccept(cut::adoptLease) : PASSED;
     return finishRound(
         cut,
         CompletableFuture.allOf(passed, leased),
@@ -390,15 +408,6 @@ public final class ShardIsolation {
     }
   }
 
-  public boolean hasCut(long cutId) {
-    return cuts.findCut(cutId) != null;
-  }
-
-  /** Whether a transaction would lose its snapshot if the server stopped. */
-  public boolean hasTransactionCut() {
-    return cuts.hasTransactionCut();
-  }
-
   public void setRefusesTransactionCuts(boolean refuses) {
     refusesTransactionCuts = refuses;
   }
@@ -408,11 +417,6 @@ public final class ShardIsolation {
     if (cut != null) {
       cuts.releaseCut(cut);
     }
-  }
-
-  /** Releases the cuts of a connection that has closed. */
-  public void releaseCuts(Object origin) {
-    cuts.releaseCuts(origin);
   }
 
   private CompletableFuture<ShardReply> sendDecision(
@@ -480,21 +484,13 @@ public final class ShardIsolation {
         passAllFences()
             .thenAccept(cut.unresolvedWrites::addAll)
             .thenCompose(_ -> host.leaseSerializableSnapshot(cut.request.isDeferrable()))
-            .thenAccept(lease -> adoptLease(cut, lease))
+            .thenAccept(cut::adoptLease)
             .thenCompose(_ -> exportSnapshot(cut)),
         () -> {
           cut.isTaken = true;
           cut.endHold();
           return Completed.ofCommand("", 0);
         });
-  }
-
-  private static void adoptLease(Cut cut, SnapshotLease lease) {
-    if (cut.isReleased) {
-      lease.release();
-    } else {
-      cut.lease = lease;
-    }
   }
 
   private void startHold(Cut cut) {

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.isolation;
 
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,11 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The rows and PostgreSQL transaction IDs of a shard's recent commits, by timestamp. It records
- * nothing until it is enabled. Confined to the event loop.
+ * The rows and PostgreSQL transaction IDs of a shard's recent commits, by timestamp. Confined to
+ * the event loop.
  */
 public final class TimestampHistory {
-  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_COMMIT_COUNT = 20_000;
 
   /**
@@ -29,19 +31,59 @@ public final class TimestampHistory {
   private final List<Commit> unfinishedCommits = new ArrayList<>();
 
   /** The history has every commit above this. */
-  private long forgottenTimestamp = Long.MAX_VALUE;
+  private long forgottenTimestamp;
+
+  private final long[] activationTimestampsByBucket = new long[Buckets.COUNT];
+  private BucketSet ownedBuckets = BucketSet.EMPTY;
+  private long lastMoveTimestamp;
+  private Runnable commitListener = () -> {};
 
   TimestampHistory(ShardClock clock) {
     this.clock = clock;
-  }
-
-  /** Must be called before the shard's first commit. */
-  public void enable() {
     forgottenTimestamp = clock.getLastTimestamp();
   }
 
-  public boolean isEnabled() {
-    return forgottenTimestamp != Long.MAX_VALUE;
+  /** Sets what runs after the end of each commit. */
+  public void setCommitListener(Runnable listener) {
+    commitListener = listener;
+  }
+
+  /** Returns the lowest timestamp for which {@link #awaitXidsAfter} has a result. */
+  public long getStartTimestamp() {
+    return forgottenTimestamp;
+  }
+
+  /** Must precede a commit at {@code timestamp} that no snapshot can hide. */
+  public void forgetCommits(long timestamp) {
+    forgottenTimestamp = Math.max(forgottenTimestamp, timestamp);
+  }
+
+  /** Must be called at each step of a move, whose copies and deletions have no timestamps. */
+  public void recordOwnership(BucketSet newOwnedBuckets) {
+    lastMoveTimestamp = clock.issueTimestamp();
+    clock.raiseHorizon(lastMoveTimestamp);
+    newOwnedBuckets.subtract(ownedBuckets).stream()
+        .forEach(bucket -> activationTimestampsByBucket[bucket] = lastMoveTimestamp);
+    ownedBuckets = newOwnedBuckets;
+  }
+
+  public boolean hasMoveAfter(long timestamp) {
+    return lastMoveTimestamp > timestamp;
+  }
+
+  /** Tests whether one of {@code buckets} has moved to the shard after {@code timestamp}. */
+  public boolean hasActivationAfter(long timestamp, BucketSet buckets) {
+    return hasMoveAfter(timestamp)
+        && buckets.stream().anyMatch(bucket -> activationTimestampsByBucket[bucket] > timestamp);
+  }
+
+  /** Returns a timestamp up to which all commits have ended, except for undecided parts. */
+  long findEndedTimestamp() {
+    long timestamp = clock.getLastTimestamp();
+    for (Commit commit : unfinishedCommits) {
+      timestamp = Math.min(timestamp, commit.timestamp - 1);
+    }
+    return timestamp;
   }
 
   /**
@@ -50,19 +92,17 @@ public final class TimestampHistory {
    * succeeded.
    */
   Runnable beginCommit(long timestamp, WriteSet writes) {
-    if (!isEnabled()) {
-      return () -> {};
-    }
     var commit = new Commit(timestamp, clock.getLastTimestamp(), writes, new CompletableFuture<>());
     commits.add(commit);
     unfinishedCommits.add(commit);
     while (commits.size() > MAX_COMMIT_COUNT
         || commits.getFirst().maxTimestamp < commit.maxTimestamp - RETENTION_NANOS) {
-      forgottenTimestamp = commits.removeFirst().maxTimestamp;
+      forgetCommits(commits.removeFirst().maxTimestamp);
     }
     return () -> {
       unfinishedCommits.remove(commit);
       commit.end.complete(null);
+      commitListener.run();
     };
   }
 

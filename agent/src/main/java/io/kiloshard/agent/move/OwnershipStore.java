@@ -2,8 +2,8 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.durability.CommitMarker;
-import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.isolation.TimestampHistory;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
@@ -151,12 +151,11 @@ public final class OwnershipStore {
 
   void publishToGate() {
     ShardPublisher publisher = runtime.getService(ShardPublisher.class);
-    ShardClock clock = runtime.getService(ShardIsolation.class).getClock();
+    TimestampHistory history = runtime.getService(ShardIsolation.class).getTimestampHistory();
     runtime.awaitOnLoop(
         () -> {
           Ownership current = ownership;
-          // Copies and deletions of a move have no timestamps.
-          clock.raiseHorizon(clock.issueTimestamp());
+          history.recordOwnership(current.getOwned());
           publisher.setOwnership(current.getOwned(), current.imports());
           runtime.getGate().setState(current.getOwned(), current.present(), current.claims());
           return publisher

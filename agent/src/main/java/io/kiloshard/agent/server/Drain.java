@@ -58,7 +58,7 @@ public final class Drain {
   private boolean waitUntilIdle(Duration timeout, boolean ignoresSessionLocks)
       throws InterruptedException {
     long deadlineNanos = Environment.getNanos() + timeout.toNanos();
-    updateAll(executor -> executor.getResources().isolation().setRefusesTransactionCuts(true));
+    updateAll(executor -> executor.snapshots.setDraining(true));
     // An open transaction may still need any of the shards, so only later ones are refused.
     long nextLimitNanos = Environment.getNanos();
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
@@ -90,7 +90,7 @@ public final class Drain {
           .execute(
               () -> {
                 executor.setDraining(false);
-                executor.getResources().isolation().setRefusesTransactionCuts(false);
+                executor.snapshots.setDraining(false);
                 executor.setMaxStartMillis(Long.MAX_VALUE);
               });
     }
@@ -101,7 +101,7 @@ public final class Drain {
     Predicate<ShardExecutor> hasNoTransaction =
         executor ->
             !executor.hasTransactions(ignoresSessionLocks)
-                && !executor.getResources().isolation().hasTransactionCut();
+                && !executor.snapshots.mayHaveTransaction();
     if (!testAll(hasNoTransaction)) {
       return false;
     }

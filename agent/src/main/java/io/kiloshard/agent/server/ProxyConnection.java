@@ -253,7 +253,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
     return request instanceof Execute execute
         && execute.transaction() != null
         && executor.acceptsNewWork()
-        && executor.getResources().isolation().hasCut(execute.transaction().cutId());
+        && executor.getResources().isolation().getCuts().hasCut(execute.transaction().cutId());
   }
 
   /** Holds the acknowledgement of a commit until the agent's disk is a witness of it. */

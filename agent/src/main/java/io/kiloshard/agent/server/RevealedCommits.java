@@ -18,7 +18,14 @@ final class RevealedCommits {
       case ShardRequest.Execute execute -> clock.getNewestTimestamp(execute.buckets());
       case ShardRequest.End end when reply instanceof ShardReply.Completed completed ->
           findEndTimestamp(clock, end, completed);
+      // No commit that begins after the client's first query may get a timestamp up to this one.
+      case ShardRequest.RetainSnapshot retain
+          when retain.timestamp() == ShardRequest.RetainSnapshot.NOW
+              && reply instanceof ShardReply.Completed completed ->
+          completed.timestamp();
       case ShardRequest.Cancel _,
+          ShardRequest.RetainSnapshot _,
+          ShardRequest.LeaseHistory _,
           ShardRequest.ClosePortal _,
           ShardRequest.ReserveCut _,
           ShardRequest.TakeCut _,

@@ -89,6 +89,7 @@ public final class ShardExecutor {
   private static final long COPY_BACKEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   final StallDetector stallDetector;
+  final SnapshotRequests snapshots;
 
   private final ShardResources shard;
   private final ShardEscrow escrow;
@@ -111,7 +112,8 @@ public final class ShardExecutor {
     escrow = new ShardEscrow(shard);
     transactions = new TransactionTable(shard, escrow, this::runAutocommit);
     isolationCheck = new IsolationCheck(shard.isolation());
-    timestampReads = new TimestampReads(shard);
+    snapshots = new SnapshotRequests(shard);
+    timestampReads = snapshots.timestampReads;
     entryFence = new EntryFence(shard.runtime().getEpoch());
     batchQueues = new BatchQueues(shard, transactions::executeAlone);
     stallDetector = new StallDetector(shard.runtime(), shard.requests());
@@ -238,20 +240,12 @@ public final class ShardExecutor {
             .forEach(pending -> pending.abort(error));
         replySink.accept(Completed.ofCommand("", 0));
       }
-      case ReserveCut reserve ->
-          shard
-              .isolation()
-              .reserveCut(reserve, origin)
-              .thenAccept(requests.createRequest(replySink)::completeWithReply);
-      case TakeCut take ->
-          shard
-              .isolation()
-              .takeCut(take)
-              .thenAccept(requests.createRequest(replySink)::completeWithReply);
-      case ReleaseCut release -> {
-        shard.isolation().releaseCut(release.cutId());
-        replySink.accept(Completed.ofCommand("", 0));
-      }
+      case ReserveCut _,
+          TakeCut _,
+          ReleaseCut _,
+          ShardRequest.RetainSnapshot _,
+          ShardRequest.LeaseHistory _ ->
+          snapshots.handleRequest(origin, request, replySink);
       case ShardRequest.GetTopology _ -> sendTopology(requests.createRequest(replySink));
     }
   }
@@ -343,7 +337,7 @@ public final class ShardExecutor {
     SqlException error = Transaction.createUnknownError();
     exchanges.abortRequests(origin);
     transactions.abortTransactions(origin, error);
-    shard.isolation().releaseCuts(origin);
+    shard.isolation().getCuts().releaseCuts(origin);
     shard
         .requests()
         .findRequests(request -> request.origin.equals(origin))

@@ -101,7 +101,7 @@ final class StallDetector {
         yield (transaction == null || transaction.mayBegin()) && execute.call().copyData() == null;
       }
       case ShardRequest.Describe describe -> describe.transaction() == null;
-      case ReserveCut _ -> true;
+      case ReserveCut _, ShardRequest.RetainSnapshot _, ShardRequest.LeaseHistory _ -> true;
       default -> false;
     };
   }

@@ -5,16 +5,21 @@ import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
+import io.kiloshard.core.clock.AgentClock;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,20 +32,67 @@ public final class ConstructedSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(ConstructedSnapshots.class);
 
   private static final long HOLDER_INTERVAL_MILLIS = 250;
+
+  /** A statement that arrives too late is repeated, whereas a transaction fails. */
+  private static final long EXTENDED_HOLDER_INTERVAL_MILLIS = 750;
+
+  private static final long EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int CURRENT_HOLDER_COUNT = 2;
-
-  /** With this many, long reads keep the current holders from being replaced. */
   private static final int MAX_HOLDER_COUNT = 4;
 
-  /**
-   * A snapshot that can be imported until {@code release} runs, which must follow its reader's end.
-   */
-  public record Snapshot(String name, Runnable release) {}
+  /** Holders may use half of the backends of batches. */
+  private static final int CONNECTIONS_PER_HOLDER = 10;
+
+  /** A file lists the commits between its timestamp and its base, and holds only about 200. */
+  private static final int COMMITS_PER_BASE = 48;
+
+  /** A snapshot that can be imported from {@link #writeFile} until {@link #release}. */
+  public final class Snapshot {
+    private final SnapshotHolder holder;
+    private final int fileIndex = usedFileIndexes.nextClearBit(0);
+    private String writeSql = "";
+    private @Nullable CompletableFuture<Boolean> isWritten;
+    private boolean isReleased;
+
+    private Snapshot(SnapshotHolder holder) {
+      this.holder = holder;
+      holder.readerCount++;
+      usedFileIndexes.set(fileIndex);
+    }
+
+    public String getName() {
+      return SnapshotFile.formatName(fileIndex);
+    }
+
+    /** Must follow the end of the snapshot's readers. */
+    public void release() {
+      isReleased = true;
+      // Another holder may get the index, and its write must not be overtaken.
+      Objects.requireNonNullElse(isWritten, CompletableFuture.completedFuture(false))
+          .thenRun(
+              () -> {
+                usedFileIndexes.clear(fileIndex);
+                holder.readerCount--;
+                closeRetiredHolders();
+              });
+    }
+
+    private CompletableFuture<Boolean> writeFile() {
+      if (isReleased) {
+        return CompletableFuture.completedFuture(false);
+      }
+      if (isWritten == null) {
+        isWritten = holder.writeFile(writeSql).handle((_, failure) -> checkHolder(holder, failure));
+      }
+      return isWritten;
+    }
+  }
 
   private final ShardRuntime runtime;
   private final BackendPool pool;
   private final ShardIsolation isolation;
+  private final AgentClock agentClock;
 
   /** Those that take new reads, oldest first. */
   private final List<SnapshotHolder> holders = new ArrayList<>();
@@ -48,17 +100,33 @@ public final class ConstructedSnapshots {
   private final List<SnapshotHolder> retiredHolders = new ArrayList<>();
   private final BitSet usedFileIndexes = new BitSet();
 
+  /** With this many, long reads keep the current holders from being replaced. */
+  private final int maxHolderCount;
+
+  /** PostgreSQL accepts one for each backend and each prepared transaction that it can have. */
+  private final int maxXidCount;
+
   /** Null until the self-test has passed. */
   private volatile @Nullable Layout layout;
 
+  private volatile @Nullable String selfTestError;
+
   private boolean isRotating;
   private long lastReadNanos;
+  private long extensionEndNanos = Environment.getNanos();
+  private int commitCount;
 
   public ConstructedSnapshots(ShardRuntime runtime, BackendPool pool, ShardIsolation isolation) {
     this.runtime = runtime;
     this.pool = pool;
     this.isolation = isolation;
+    agentClock = runtime.getAgent().getClock(runtime.getEventLoop());
+    int maxConnections = runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS);
+    maxHolderCount =
+        Math.clamp(maxConnections / CONNECTIONS_PER_HOLDER, CURRENT_HOLDER_COUNT, MAX_HOLDER_COUNT);
+    maxXidCount = 2 * maxConnections;
     usedFileIndexes.set(SnapshotSelfTest.FILE_INDEX);
+    isolation.getTimestampHistory().setCommitListener(this::recordCommit);
   }
 
   /** Blocks the caller, which may be any thread. No snapshot is constructed unless it passes. */
@@ -68,6 +136,7 @@ public final class ConstructedSnapshots {
       layout = SnapshotSelfTest.findLayout(holder, client);
     } catch (SQLException | RuntimeException e) {
       if (runtime.isOpen()) {
+        selfTestError = String.valueOf(e.getMessage());
         LOG.warn(
             "{} cannot construct snapshots, so its reads use cuts: {}",
             runtime.getInfo().name(),
@@ -90,11 +159,46 @@ public final class ConstructedSnapshots {
     }
   }
 
+  /** Returns null unless the self-test has failed. Thread-safe. */
+  public @Nullable String getSelfTestError() {
+    return selfTestError;
+  }
+
+  /** Whether the self-test has passed, and the agent has a clock. */
+  boolean canConstruct() {
+    return isAvailable() && findClockHorizon(0) != Long.MAX_VALUE;
+  }
+
+  /** See {@link AgentClock#findHorizon}. {@code timestamp} is that of a read. */
+  public long findClockHorizon(long timestamp) {
+    return agentClock.findHorizon(Math.max(timestamp, isolation.getClock().getLastTimestamp()));
+  }
+
+  /** Prepares for timestamps that arrive late, for the next second. */
+  void extendHistory() {
+    extensionEndNanos = Environment.getNanos() + EXTENSION_NANOS;
+    recordRead();
+  }
+
+  /** Whether the shard can serve every timestamp that any shard issues from now on. */
+  boolean hasPassedHistoryStart() {
+    long earliest = agentClock.readTime().earliest();
+    return !holders.isEmpty()
+        && earliest != ClusterClock.UNKNOWN
+        && earliest >= findClockHorizon(0)
+        && earliest >= holders.getFirst().startTimestamp
+        && earliest >= isolation.getTimestampHistory().getStartTimestamp();
+  }
+
   /**
    * Returns a snapshot in which {@code rows} have no commit above {@code timestamp}, if there is
-   * one. Their commits up to {@code timestamp} must have ended. The future never fails.
+   * one. The future never fails.
+   *
+   * @param earlierCommits completes when the commits up to {@code timestamp} on {@code rows} have
+   *     ended
    */
-  public CompletableFuture<Optional<Snapshot>> constructSnapshot(long timestamp, Footprint rows) {
+  public CompletableFuture<Optional<Snapshot>> constructSnapshot(
+      long timestamp, Footprint rows, CompletableFuture<?> earlierCommits) {
     if (holders.isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -103,33 +207,60 @@ public final class ConstructedSnapshots {
             .filter(candidate -> candidate.startTimestamp <= timestamp)
             .findFirst()
             .orElse(holders.getFirst());
-    holder.readerCount++;
-    int fileIndex = usedFileIndexes.nextClearBit(0);
-    usedFileIndexes.set(fileIndex);
-    Runnable release =
-        () -> {
-          usedFileIndexes.clear(fileIndex);
-          holder.readerCount--;
-          closeRetiredHolders();
-        };
-    return holder
-        .writeSnapshot(
-            fileIndex, () -> isolation.getTimestampHistory().awaitXidsAfter(timestamp, rows))
+    var snapshot = new Snapshot(holder);
+    return earlierCommits
+        .thenCompose(_ -> holder.findBase(timestamp))
+        .thenCompose(
+            base ->
+                isolation
+                    .getTimestampHistory()
+                    .awaitXidsAfter(timestamp, rows)
+                    .thenApply(
+                        hiddenXids ->
+                            hiddenXids.flatMap(
+                                xids ->
+                                    holder
+                                        .getFile()
+                                        .formatWrite(snapshot.fileIndex, base, xids, maxXidCount))))
         .handle(
-            (isWritten, failure) -> {
-              if (failure == null && isWritten) {
-                return Optional.of(new Snapshot(SnapshotFile.formatName(fileIndex), release));
+            (writeSql, failure) -> {
+              if (checkHolder(holder, failure) && writeSql.isPresent()) {
+                snapshot.writeSql = writeSql.get();
+                return Optional.of(snapshot);
               }
-              if (failure != null && holders.remove(holder)) {
-                LOG.warn(
-                    "{} cannot write a snapshot: {}",
-                    runtime.getInfo().name(),
-                    SqlException.from(failure).getMessage());
-                retiredHolders.add(holder);
-              }
-              release.run();
+              snapshot.release();
               return Optional.empty();
             });
+  }
+
+  /** Writes the file of {@code snapshot} once. The result is empty if that has failed. */
+  public static CompletableFuture<Optional<Snapshot>> writeFile(Optional<Snapshot> snapshot) {
+    return snapshot.isEmpty()
+        ? CompletableFuture.completedFuture(snapshot)
+        : snapshot.get().writeFile().thenApply(isWritten -> snapshot.filter(_ -> isWritten));
+  }
+
+  /** Returns whether {@code failure} is null, and otherwise retires {@code holder}. */
+  private boolean checkHolder(SnapshotHolder holder, @Nullable Throwable failure) {
+    if (failure != null && holders.remove(holder)) {
+      LOG.warn(
+          "{} cannot write a snapshot: {}",
+          runtime.getInfo().name(),
+          SqlException.from(failure).getMessage());
+      retiredHolders.add(holder);
+    }
+    return failure == null;
+  }
+
+  private void recordCommit() {
+    if (++commitCount % COMMITS_PER_BASE == 0 && isExtended()) {
+      LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
+      holders.forEach(holder -> holder.saveBase(hasCommitsUpTo));
+    }
+  }
+
+  private boolean isExtended() {
+    return Environment.getNanos() - extensionEndNanos < 0;
   }
 
   private void rotateHolders() {
@@ -138,21 +269,40 @@ public final class ConstructedSnapshots {
         known != null
             && runtime.isOpen()
             && Environment.getNanos() - lastReadNanos < IDLE_TIMEOUT_NANOS;
-    if (known != null
-        && isRotating
-        && holders.size() + retiredHolders.size() < MAX_HOLDER_COUNT
-        && !pool.isExhausted(BackendPool.Purpose.SHARED)) {
-      holders.add(new SnapshotHolder(pool, isolation.getClock(), known));
+    if (known == null || !isRotating) {
+      // A holder with a reader stays open anyway, and may be the only one that the limit allows.
+      holders.removeIf(holder -> holder.readerCount == 0 && retiredHolders.add(holder));
+      closeRetiredHolders();
+      isRotating = !holders.isEmpty() && runtime.isOpen();
+      if (isRotating) {
+        scheduleRotation();
+      }
+      return;
     }
-    while (holders.size() > (isRotating ? CURRENT_HOLDER_COUNT : 0)) {
+    List.copyOf(holders).forEach(holder -> checkHolder(holder, holder.findFailure()));
+    if (holders.size() == CURRENT_HOLDER_COUNT
+        && holders.getLast().isOpen()
+        && (holders.getFirst().readerCount == 0 || countHolders() < maxHolderCount)) {
       retiredHolders.add(holders.removeFirst());
     }
     closeRetiredHolders();
-    if (isRotating) {
-      runtime
-          .getEventLoop()
-          .schedule(this::rotateHolders, HOLDER_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    if (holders.size() < CURRENT_HOLDER_COUNT && countHolders() < maxHolderCount) {
+      holders.add(new SnapshotHolder(pool, isolation.getClock(), known));
     }
+    scheduleRotation();
+  }
+
+  private void scheduleRotation() {
+    runtime
+        .getEventLoop()
+        .schedule(
+            this::rotateHolders,
+            isExtended() ? EXTENDED_HOLDER_INTERVAL_MILLIS : HOLDER_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private int countHolders() {
+    return holders.size() + retiredHolders.size();
   }
 
   /** Closing the runtime ends all backends instead. */

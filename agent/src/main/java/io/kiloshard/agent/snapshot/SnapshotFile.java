@@ -96,8 +96,10 @@ final class SnapshotFile {
    * replaced, and CREATE INDEX CONCURRENTLY may not wait for the holder.
    *
    * @param baseRow the result of {@link #BASE_SQL} in the holder
+   * @param maxXidCount the most IDs that PostgreSQL imports. With more, the result is empty too
    */
-  Optional<String> formatWrite(int fileIndex, List<String> baseRow, long[] hiddenXids) {
+  Optional<String> formatWrite(
+      int fileIndex, List<String> baseRow, long[] hiddenXids, int maxXidCount) {
     if (!baseRow.get(1).equals(pid) || !baseRow.get(2).equals("t")) {
       throw new IllegalArgumentException(
           "base " + baseRow + " is not from backend " + pid + " without a transaction ID");
@@ -108,6 +110,9 @@ final class SnapshotFile {
     RealSnapshot base = RealSnapshot.parse(baseRow.get(0));
     NavigableSet<Long> xids = new TreeSet<>(base.runningXids);
     Arrays.stream(hiddenXids).filter(xid -> xid < base.xmax).forEach(xids::add);
+    if (xids.size() > maxXidCount) {
+      return Optional.empty();
+    }
     var lines = new ArrayList<>(List.of(header));
     lines.add("xmin:" + formatXid(xids.isEmpty() ? base.xmin : Math.min(base.xmin, xids.first())));
     lines.add("xmax:" + formatXid(base.xmax));

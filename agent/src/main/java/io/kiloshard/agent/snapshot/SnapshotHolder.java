@@ -7,12 +7,14 @@ import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
 import io.kiloshard.core.shard.ShardStatement;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open transaction that takes the bases of {@link SnapshotFile}s and writes them. After an
@@ -23,6 +25,10 @@ final class SnapshotHolder {
       Command.createStatement("BEGIN ISOLATION LEVEL READ COMMITTED");
   private static final ShardStatement EXPORT = Command.createStatement(SnapshotFile.EXPORT_SQL);
   private static final ShardStatement SELECT_BASE = Command.createStatement(SnapshotFile.BASE_SQL);
+
+  private static final int MAX_SAVED_BASE_COUNT = 512;
+
+  private record SavedBase(LongPredicate hasCommitsUpTo, CompletableFuture<List<String>> row) {}
 
   /** The reads that are being prepared or are running. The transaction must outlast them. */
   int readerCount;
@@ -37,6 +43,7 @@ final class SnapshotHolder {
   /** The commands that wait for the running exchange, and then share {@link #lastExchange}. */
   private final List<Command> queue = new ArrayList<>();
 
+  private final Deque<SavedBase> savedBases = new ArrayDeque<>();
   private CompletableFuture<?> lastExchange;
 
   SnapshotHolder(BackendPool pool, ShardClock clock, Layout layout) {
@@ -54,22 +61,49 @@ final class SnapshotHolder {
     lastExchange = file;
   }
 
+  boolean isOpen() {
+    return file.isDone();
+  }
+
+  @Nullable Throwable findFailure() {
+    return lastExchange.isCompletedExceptionally() ? lastExchange.exceptionNow() : null;
+  }
+
+  /** Must follow the completion of {@link #findBase}. */
+  SnapshotFile getFile() {
+    return file.join();
+  }
+
+  /** Takes a base for the reads that arrive long after their timestamps. */
+  void saveBase(LongPredicate hasCommitsUpTo) {
+    if (savedBases.size() == MAX_SAVED_BASE_COUNT) {
+      savedBases.removeFirst();
+    }
+    savedBases.add(new SavedBase(hasCommitsUpTo, takeBase()));
+  }
+
   /**
-   * Takes a base, and writes the file {@code fileIndex}. Completes with false if it cannot.
-   *
-   * @param xidFinder is called after the base has been taken, and returns the commits to hide
+   * Returns the oldest base that has the commits up to {@code timestamp}, which must have ended.
    */
-  CompletableFuture<Boolean> writeSnapshot(
-      int fileIndex, Supplier<CompletableFuture<Optional<long[]>>> xidFinder) {
+  CompletableFuture<List<String>> findBase(long timestamp) {
+    SavedBase oldest = null;
+    for (SavedBase saved : savedBases.reversed()) {
+      if (!saved.hasCommitsUpTo().test(timestamp)) {
+        break;
+      }
+      oldest = saved;
+    }
+    return oldest == null ? takeBase() : oldest.row();
+  }
+
+  /** {@code sql} must be a result of this holder's {@link SnapshotFile#formatWrite}. */
+  CompletableFuture<?> writeFile(String sql) {
+    return runCommand(Command.ofUnprepared(sql));
+  }
+
+  private CompletableFuture<List<String>> takeBase() {
     var base = new Command(SELECT_BASE);
-    return runCommand(base)
-        .thenCompose(_ -> xidFinder.get())
-        .thenCompose(
-            hiddenXids ->
-                hiddenXids
-                    .flatMap(xids -> file.join().formatWrite(fileIndex, decodeRow(base), xids))
-                    .map(sql -> runCommand(Command.ofUnprepared(sql)).thenApply(_ -> true))
-                    .orElseGet(() -> CompletableFuture.completedFuture(false)));
+    return runCommand(base).thenApply(_ -> decodeRow(base));
   }
 
   void close() {

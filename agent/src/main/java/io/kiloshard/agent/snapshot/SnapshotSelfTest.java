@@ -33,7 +33,7 @@ final class SnapshotSelfTest {
     for (Layout layout : Layout.values()) {
       String write =
           new SnapshotFile(layout, exportRow)
-              .formatWrite(FILE_INDEX, baseRow, hiddenXids)
+              .formatWrite(FILE_INDEX, baseRow, hiddenXids, Integer.MAX_VALUE)
               .orElseThrow();
       Queries.execute(holder, write);
       String result = readRows(client);

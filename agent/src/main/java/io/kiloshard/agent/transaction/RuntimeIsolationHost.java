@@ -46,13 +46,10 @@ public final class RuntimeIsolationHost implements IsolationHost {
   public RuntimeIsolationHost(ShardRuntime runtime, BackendPool pool) {
     this.runtime = runtime;
     this.pool = pool;
-    exporter = new SnapshotExporter(pool, runtime.getGate());
+    int maxConnections = runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS);
+    exporter = new SnapshotExporter(pool, runtime.getGate(), maxConnections);
     serializableExporter =
-        new SerializableExporter(
-            pool,
-            runtime.getGate(),
-            runtime.getEventLoop(),
-            runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
+        new SerializableExporter(pool, runtime.getGate(), runtime.getEventLoop(), maxConnections);
   }
 
   /**

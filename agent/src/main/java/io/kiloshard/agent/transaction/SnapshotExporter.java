@@ -31,11 +31,17 @@ final class SnapshotExporter {
 
   private static final int MAX_GENERATION_COUNT = 4;
 
+  /** With the holders of constructed snapshots, exporters must leave backends to batches. */
+  private static final int CONNECTIONS_PER_GENERATION = 15;
+
+  private final int maxGenerationCount;
   private final BackendPool pool;
   private final BucketGate gate;
   private final List<Generation> generations = new ArrayList<>();
 
-  SnapshotExporter(BackendPool pool, BucketGate gate) {
+  SnapshotExporter(BackendPool pool, BucketGate gate, int maxConnections) {
+    maxGenerationCount =
+        Math.clamp(maxConnections / CONNECTIONS_PER_GENERATION, 1, MAX_GENERATION_COUNT);
     this.pool = pool;
     this.gate = gate;
   }
@@ -43,7 +49,7 @@ final class SnapshotExporter {
   /** Completes when a backend is ready, so that no commit is held while one starts. */
   CompletableFuture<SnapshotLease> leaseSnapshot() {
     if (generations.isEmpty()
-        || generations.size() < MAX_GENERATION_COUNT
+        || generations.size() < maxGenerationCount
             && Environment.getNanos() - generations.getLast().startNanos > GENERATION_NANOS) {
       generations.add(new Generation());
     }

@@ -619,13 +619,12 @@ public final class Transaction extends TransactionPart {
                             () -> handler.accept(reply, shard.barrier().isStale(statement)))));
   }
 
-  /** No read below the timestamp of a catalog change can be served after it. */
   private CompletableFuture<ShardReply> publishCommit(
       long timestamp, Supplier<CompletableFuture<ShardReply>> commit) {
     if (!changesCatalog) {
       return commit.get();
     }
-    shard.isolation().getClock().raiseHorizon(timestamp);
+    shard.recordCatalogCommit(timestamp);
     return shard.barrier().commitCatalogChange(changesSchema, commit);
   }
 

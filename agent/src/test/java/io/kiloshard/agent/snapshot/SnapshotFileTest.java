@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class SnapshotFileTest {
+  private static final int MAX_XID_COUNT = 4;
   private static final String EXPORT = "vxid:4/17\npid:321\ndbid:5\niso:1\nro:0\nxmin:100\n";
 
   @Test
@@ -40,8 +41,14 @@ class SnapshotFileTest {
     for (List<String> baseRow :
         List.of(List.of("120:120:", "322", "t"), List.of("120:120:", "321", "f"))) {
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> file.formatWrite(1, baseRow, new long[0]));
+          .isThrownBy(() -> file.formatWrite(1, baseRow, new long[0], MAX_XID_COUNT));
     }
+  }
+
+  @Test
+  void refusesMoreXidsThanTheServerImports() {
+    assertThat(formatWrite("100:100:", "120:120:", 101, 102, 103, 104, 120)).isPresent();
+    assertThat(formatWrite("100:100:", "120:120:", 101, 102, 103, 104, 105)).isEmpty();
   }
 
   @Test
@@ -54,6 +61,6 @@ class SnapshotFileTest {
   private static Optional<String> formatWrite(
       String firstSnapshot, String base, long... hiddenXids) {
     return new SnapshotFile(Layout.WITHOUT_COUNT, List.of(EXPORT, firstSnapshot, "/data"))
-        .formatWrite(26, List.of(base, "321", "t"), hiddenXids);
+        .formatWrite(26, List.of(base, "321", "t"), hiddenXids, MAX_XID_COUNT);
   }
 }

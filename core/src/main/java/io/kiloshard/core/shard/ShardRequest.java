@@ -19,7 +19,7 @@ public sealed interface ShardRequest {
    * @param mayBegin true until the proxy knows that the shard has begun the transaction. When it is
    *     false and the agent does not know the transaction, the request fails with 40001
    * @param otherShardCount on how many other shards the transaction may hold backends or locks
-   * @param cutId the cut that is the transaction's snapshot, or 0
+   * @param cutId the cut or {@link RetainSnapshot} that is the transaction's snapshot, or 0
    */
   record Participation(
       TransactionId id, Isolation isolation, boolean mayBegin, int otherShardCount, long cutId) {
@@ -272,7 +272,31 @@ public sealed interface ShardRequest {
   /** The second round: the cut gets exactly the cross-shard commits below {@code timestamp}. */
   record TakeCut(int shardId, long cutId, long timestamp) implements ShardRequest {}
 
-  /** Ends a cut. An unknown cut is no error. */
+  /**
+   * Makes the shard keep the state at {@code timestamp} until {@link ReleaseCut}, without holding a
+   * commit. Statements name that state by {@code cutId}, or by {@link ReadScope#ofTimestamp}.
+   *
+   * @param timestamp if {@link #NOW}, the shard chooses one, and the proxy gets the reply once it
+   *     has passed. The reply has the timestamp
+   * @param isForTransaction whether a drain of the shard waits for the release
+   */
+  record RetainSnapshot(int shardId, long cutId, long timestamp, boolean isForTransaction)
+      implements ShardRequest {
+    public static final long NOW = 0;
+  }
+
+  /**
+   * Asks the shard to be ready, for {@link #DURATION_MILLIS}, for a {@link RetainSnapshot} whose
+   * timestamp follows this request's reply and is up to 750 ms old.
+   *
+   * @param awaitsEnd whether the reply is sent at the end of that time instead of at its start. It
+   *     is a refusal if the shard ends the lease early
+   */
+  record LeaseHistory(int shardId, boolean awaitsEnd) implements ShardRequest {
+    public static final long DURATION_MILLIS = 10_000;
+  }
+
+  /** Ends a cut or a retained snapshot. An unknown one is no error. */
   record ReleaseCut(int shardId, long cutId) implements ShardRequest {}
 
   /** The steps of {@link End}. */

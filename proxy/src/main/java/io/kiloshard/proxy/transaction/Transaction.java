@@ -99,7 +99,7 @@ public final class Transaction {
   public CompletableFuture<?> takeSnapshot(SessionSettings currentSettings) {
     return snapshot == null
         ? CompletableFuture.allOf()
-        : snapshot.takeCut(isDeferrable(currentSettings));
+        : snapshot.takeSnapshot(isDeferrable(currentSettings));
   }
 
   private static boolean isDeferrable(SessionSettings currentSettings) {
@@ -176,7 +176,7 @@ public final class Transaction {
     }
     if (newIsolation != isolation) {
       if (snapshot != null) {
-        snapshot.release(0);
+        snapshot.release();
       }
       isolation = newIsolation;
       snapshot = createSnapshot();
@@ -713,7 +713,7 @@ public final class Transaction {
   private void markEnded() {
     ended = true;
     if (snapshot != null) {
-      snapshot.release(participants.size());
+      snapshot.release();
     }
   }
 

@@ -7,24 +7,30 @@ import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.transport.CutReason;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshot of a transaction above READ COMMITTED: a cut of all shards, or the snapshot of the
- * one shard that the transaction may then use. SERIALIZABLE always has the latter, which every
- * shard exports if the first query uses none.
+ * The snapshot of a transaction above READ COMMITTED. That of REPEATABLE READ is the state of all
+ * shards at a timestamp, or else a cut. SERIALIZABLE has the snapshot of the one shard that it may
+ * use, which every shard exports if the first query uses none.
  */
 final class TransactionSnapshot {
   private static final int NO_SHARD = -1;
 
   private final ShardClient client;
   private final Isolation isolation;
-  private @Nullable ShardStatement firstStatement;
-  private @Nullable CompletableFuture<Cut> cut;
-  private long cutId;
+
+  /** Completes when the snapshot is taken. Null while there is none, or only one shard's own. */
+  private @Nullable CompletableFuture<?> taken;
+
+  private @Nullable SnapshotRetention retention;
+  private @Nullable Cut cut;
 
   /** Null unless the first query of a SERIALIZABLE transaction has used no shard. */
   private @Nullable SerializableSnapshots exports;
@@ -37,38 +43,71 @@ final class TransactionSnapshot {
     this.isolation = isolation;
   }
 
-  /** Returns 0 unless the snapshot is a cut. */
+  /** Returns 0 unless the shards import the snapshot. */
   long getCutId() {
-    return exports != null && !exports.hasExport(localShardId) ? 0 : cutId;
+    if (retention != null) {
+      return retention.getId();
+    }
+    return cut == null || exports != null && !exports.hasExport(localShardId) ? 0 : cut.getId();
   }
 
   /** Takes the snapshot for a statement that has used no shard. */
-  CompletableFuture<?> takeCut(boolean isDeferrable) {
+  CompletableFuture<?> takeSnapshot(boolean isDeferrable) {
     if (localShardId != NO_SHARD || isReleased) {
       return CompletableFuture.allOf();
     }
-    if (cut == null && isolation == Isolation.SERIALIZABLE) {
-      cut =
+    if (isolation == Isolation.REPEATABLE_READ) {
+      return takeClusterSnapshot(client::chooseShard);
+    }
+    if (taken == null) {
+      taken =
           SerializableSnapshots.exportSnapshots(client, isDeferrable)
-              .thenApply(
-                  taken -> {
-                    cutId = taken.cut().getId();
-                    exports = taken;
-                    return taken.cut();
+              .thenAccept(
+                  exported -> {
+                    cut = exported.cut();
+                    exports = exported;
                   });
     }
-    if (cut == null || cut.isCompletedExceptionally()) {
-      client.getView().recordCut(CutReason.REPEATABLE_READ);
-      cut =
-          CutCoordinator.of(client)
-              .takeSharedCut(client::listOwnerShardIds)
-              .thenApply(
-                  taken -> {
-                    cutId = taken.getId();
-                    return taken;
+    return taken;
+  }
+
+  /** Makes {@code timestamp} the snapshot. Fails unless every shard still has that state. */
+  CompletableFuture<?> importSnapshot(long timestamp) {
+    if (isolation != Isolation.REPEATABLE_READ || taken != null || localShardId != NO_SHARD) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION,
+          "SET TRANSACTION SNAPSHOT must be called before any query, at isolation level repeatable read");
+    }
+    retention = SnapshotRetention.importSnapshot(client, timestamp);
+    CompletableFuture<Boolean> isRetained = retention.retainAllShards();
+    taken = isRetained;
+    return isRetained.thenAccept(
+        isComplete -> {
+          if (!isComplete) {
+            throw new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "a shard no longer has the requested snapshot");
+          }
+        });
+  }
+
+  private CompletableFuture<?> takeClusterSnapshot(IntSupplier firstShardId) {
+    if (taken == null || taken.isCompletedExceptionally()) {
+      taken =
+          SnapshotRetention.takeSnapshot(client, firstShardId.getAsInt())
+              .thenCompose(
+                  retained -> {
+                    retention = retained.orElse(null);
+                    return retained.isPresent() ? CompletableFuture.allOf() : takeCut();
                   });
     }
-    return cut;
+    return taken;
+  }
+
+  private CompletableFuture<Void> takeCut() {
+    client.getView().recordCut(CutReason.REPEATABLE_READ);
+    return CutCoordinator.of(client)
+        .takeSharedCut(client::listOwnerShardIds)
+        .thenAccept(shared -> cut = shared);
   }
 
   /**
@@ -78,7 +117,10 @@ final class TransactionSnapshot {
    */
   CompletableFuture<?> admitStatement(
       int shardId, ShardStatement statement, boolean hasSavepoints) {
-    boolean isTaken = cut != null || localShardId != NO_SHARD;
+    boolean isTaken = taken != null || localShardId != NO_SHARD;
+    if (isReleased) {
+      return CompletableFuture.allOf();
+    }
     if (isolation == Isolation.REPEATABLE_READ) {
       // The checks of a schema change must read the newest rows of all shards.
       if (statement.access().changesCatalog()
@@ -93,18 +135,20 @@ final class TransactionSnapshot {
       if (!isTaken && precedesSnapshot(statement, hasSavepoints)) {
         return CompletableFuture.allOf();
       }
-      if (!isTaken) {
-        firstStatement = statement;
-      }
-      if (cut != null || !isTaken && !CutHints.of(client).isLocalTransaction(statement)) {
-        return takeCut(/* isDeferrable= */ false);
+      if (taken != null || !isTaken && client.getView().getCatalog().shardIds().size() > 1) {
+        return takeClusterSnapshot(() -> shardId)
+            .thenCompose(
+                _ ->
+                    retention == null
+                        ? CompletableFuture.allOf()
+                        : Futures.discardValue(retention.retainShard(shardId)));
       }
     }
     if (localShardId != NO_SHARD && localShardId != shardId) {
       throw createSecondShardError();
     }
-    if (cut != null && localShardId == NO_SHARD) {
-      cut.thenAccept(taken -> taken.retainShards(List.of(shardId)));
+    if (taken != null && localShardId == NO_SHARD) {
+      taken.thenRun(() -> Objects.requireNonNull(cut).retainShards(List.of(shardId)));
     }
     localShardId = shardId;
     return CompletableFuture.allOf();
@@ -124,10 +168,16 @@ final class TransactionSnapshot {
     localShardId = NO_SHARD;
   }
 
-  void release(int shardCount) {
-    if (!isReleased && cut != null) {
-      cut.thenAccept(Cut::release);
-      recordUse(shardCount > 1);
+  void release() {
+    if (!isReleased && taken != null) {
+      taken.thenRun(
+          () -> {
+            if (retention != null) {
+              retention.release();
+            } else if (cut != null) {
+              cut.release();
+            }
+          });
     }
     isReleased = true;
   }
@@ -161,15 +211,8 @@ final class TransactionSnapshot {
           "isolation level serializable is not supported across shards",
           "Use REPEATABLE READ, or keep the transaction within one shard key.");
     }
-    recordUse(true);
     return new SqlException(
             SqlState.SERIALIZATION_FAILURE, "the transaction's snapshot covers only one shard")
         .withHint("Retry the transaction. It then gets a snapshot of all shards.");
-  }
-
-  private void recordUse(boolean hasCrossedShards) {
-    if (firstStatement != null) {
-      CutHints.of(client).recordTransaction(firstStatement, hasCrossedShards);
-    }
   }
 }

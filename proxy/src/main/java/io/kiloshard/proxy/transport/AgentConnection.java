@@ -53,7 +53,11 @@ final class AgentConnection {
 
   CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
     if (requests != null && isOpen()) {
-      return load.trackRequest(requests.sendRequest(request));
+      CompletableFuture<ShardReply> reply = requests.sendRequest(request);
+      // The wait for the end of a lease says nothing about the agent's load.
+      return request instanceof ShardRequest.LeaseHistory lease && lease.awaitsEnd()
+          ? reply
+          : load.trackRequest(reply);
     }
     long nowNanos = Environment.getNanos();
     if (nowNanos - nextAttemptNanos < 0
