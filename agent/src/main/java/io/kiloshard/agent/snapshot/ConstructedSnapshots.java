@@ -44,8 +44,8 @@ public final class ConstructedSnapshots {
   /** Holders may use half of the backends of batches. */
   private static final int CONNECTIONS_PER_HOLDER = 10;
 
-  /** A file lists the commits between its timestamp and its base, and holds only about 200. */
-  private static final int COMMITS_PER_BASE = 48;
+  /** A file lists the commits between its timestamp and its base, which may fill this share of it. */
+  private static final int XID_COUNT_DIVISOR = 4;
 
   /** A snapshot that can be imported from {@link #writeFile} until {@link #release}. */
   public final class Snapshot {
@@ -253,7 +253,7 @@ public final class ConstructedSnapshots {
   }
 
   private void recordCommit() {
-    if (++commitCount % COMMITS_PER_BASE == 0 && isExtended()) {
+    if (++commitCount % (maxXidCount / XID_COUNT_DIVISOR) == 0 && isExtended()) {
       LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
       holders.forEach(holder -> holder.saveBase(hasCommitsUpTo));
     }

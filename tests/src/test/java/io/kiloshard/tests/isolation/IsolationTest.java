@@ -324,15 +324,13 @@ class IsolationTest {
   }
 
   @Test
-  void repeatableReadThatUsuallyStaysOnOneShardCanUseOthersAfterOneRetry() throws SQLException {
+  void repeatableReadThatUsuallyStaysOnOneShardCanUseOthers() throws SQLException {
     try (Connection connection = bank.openConnection(0)) {
       String first = "SELECT balance AS usually_local FROM accounts WHERE id = " + bank.getKey(0);
       for (int index = 0; index < 70; index++) {
         executeSql(connection, BEGIN_REPEATABLE_READ, first, "COMMIT");
       }
       executeSql(connection, BEGIN_REPEATABLE_READ, first);
-      assertSqlState("40001", connection, SELECT_TOTAL);
-      executeSql(connection, "ROLLBACK", BEGIN_REPEATABLE_READ, first);
       assertThat(queryLong(connection, SELECT_TOTAL)).isZero();
     }
   }
