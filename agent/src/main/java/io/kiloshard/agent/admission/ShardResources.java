@@ -1,5 +1,7 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.ShardStatement.Access;
+
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.commit.CommitPipeline;
@@ -53,6 +55,16 @@ public record ShardResources(
     if (!runtime.getCatalog().shardIds().contains(runtime.getShardId())) {
       isolation.getTimestampHistory().forgetCommits(timestamp);
     }
+  }
+
+  /** Whether a statement such as CREATE INDEX CONCURRENTLY is in progress. */
+  public boolean hasMaintenance() {
+    return !requests
+        .findRequests(
+            request ->
+                request instanceof PendingStatement statement
+                    && statement.getAccess() == Access.MAINTENANCE)
+        .isEmpty();
   }
 
   /** Counts a rejected statement and returns its error. */

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.isolation;
 
+import java.util.function.BooleanSupplier;
+
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.core.shard.ShardRequest.RetainSnapshot;
 import io.kiloshard.core.shard.TableSet;
@@ -54,6 +56,20 @@ public final class Cuts {
             origin);
     cut.endHold();
     return cut;
+  }
+
+  /**
+   * Called once the transaction of {@code cutId} has imported its snapshot. A running CREATE INDEX
+   * CONCURRENTLY may wait only for the exporter, and would then omit rows that the importer sees.
+   */
+  public void recordImport(long cutId, BooleanSupplier mayBuildIndex) {
+    Cut cut = findCut(cutId);
+    if (cut != null
+        && cut.lease != null
+        && cut.request.isSerializable()
+        && !mayBuildIndex.getAsBoolean()) {
+      cut.lease.endExport();
+    }
   }
 
   public boolean hasCut(long cutId) {

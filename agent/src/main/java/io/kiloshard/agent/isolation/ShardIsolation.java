@@ -400,14 +400,6 @@ public final class ShardIsolation {
         });
   }
 
-  /** Called once the transaction of {@code cutId} has imported its snapshot. */
-  public void recordImport(long cutId) {
-    Cut cut = cuts.findCut(cutId);
-    if (cut != null && cut.lease != null) {
-      cut.lease.endExport();
-    }
-  }
-
   public void setRefusesTransactionCuts(boolean refuses) {
     refusesTransactionCuts = refuses;
   }

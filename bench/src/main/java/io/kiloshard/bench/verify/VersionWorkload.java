@@ -42,6 +42,9 @@ final class VersionWorkload implements Workload {
   private static final int[] GROUP_SIZES_BY_OFFSET = {4, 4, 4, 4, 2, 2, 1, 1};
   private static final Duration MAX_STATEMENT_INTERVAL = Duration.ofMillis(5);
 
+  /** Longer than a shard's history, so that the shards must retain the snapshot. */
+  private static final Duration MAX_SNAPSHOT_IDLE_TIME = Duration.ofSeconds(2);
+
   private final int tableIndex;
   private final String tableName;
 
@@ -252,6 +255,9 @@ final class VersionWorkload implements Workload {
             rows.addAll(VersionRead.ROW.readRows(client, tableName, random.nextInt(KEY_COUNT)));
           }
           arguments[1] = client.getElapsedNanos();
+          if (random.nextInt(32) == 0) {
+            Thread.sleep(random.nextLong(MAX_SNAPSHOT_IDLE_TIME.toMillis()));
+          }
           for (int count = random.nextInt(3); count > 0; count--) {
             Thread.sleep(random.nextLong(MAX_STATEMENT_INTERVAL.toMillis()));
             VersionRead read = drawRead(random);

@@ -162,20 +162,20 @@ class RepeatableReadTest {
     try (Connection connection = bank.openConnection(0)) {
       executeSql(
           connection,
-          "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)",
-          "INSERT INTO rates VALUES (0)",
-          "ALTER TABLE savings ADD FOREIGN KEY (balance) REFERENCES rates ON UPDATE CASCADE");
+          "CREATE TABLE rates (id int PRIMARY KEY, rate int UNIQUE) WITH (reference = true)",
+          "INSERT INTO rates VALUES (1, 0)",
+          "ALTER TABLE savings ADD FOREIGN KEY (balance) REFERENCES rates (rate) ON UPDATE CASCADE");
     }
     String countRates =
-        "SELECT count(DISTINCT r.id) FROM accounts a JOIN rates r ON r.id >= a.visits";
+        "SELECT count(DISTINCT r.rate) FROM accounts a JOIN rates r ON r.rate >= a.visits";
     bank.runBeside(
-        writer -> executeSql(writer, "UPDATE rates SET id = id + 1"),
+        writer -> executeSql(writer, "UPDATE rates SET rate = rate + 1"),
         30,
         reader -> {
           assertThat(queryLong(reader, countRates)).isOne();
           assertThat(queryLong(reader, "SELECT max(balance) - min(balance) FROM savings")).isZero();
           executeSql(reader, BEGIN);
-          long rate = queryLong(reader, "SELECT id FROM rates");
+          long rate = queryLong(reader, "SELECT rate FROM rates");
           assertThat(queryLong(reader, "SELECT count(*) FROM savings WHERE balance <> ?", rate))
               .isZero();
           executeSql(reader, "COMMIT");

@@ -175,6 +175,10 @@ final class ClusterSimulation {
       countsByEvent.merge(
           "timestamp " + counter.getId().getTag("outcome"), (int) counter.count(), Integer::sum);
     }
+    for (Counter counter : meters.find("kiloshard.agent.snapshot.retentions").counters()) {
+      countsByEvent.merge(
+          "retention " + counter.getId().getTag("outcome"), (int) counter.count(), Integer::sum);
+    }
     // This ends the threads of the control calls that are still waiting.
     proxies.forEach(proxy -> proxy.loop().crash());
     shards.forEach(SimulatedShard::crashAgent);

@@ -43,6 +43,8 @@ class ClusterSimulationTest {
             "REPEATABLE READ",
             "error 40P01",
             "error 53000",
+            "retention retained",
+            "retention refused",
             "timestamp current_state",
             "timestamp snapshot");
   }
