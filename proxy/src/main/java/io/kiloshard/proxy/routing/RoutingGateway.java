@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -48,15 +49,14 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ScatterGateway asOneRead() {
-    return ReadValidator.UNVALIDATED_KEY.equals(getReadKey())
+    return Round.UNVALIDATED_KEY.equals(getReadKey())
         ? this
         : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
   }
 
   @Override
   public ShardGateway withoutValidation() {
-    return new ScopedGateway(
-        getSession(), getTransaction(), getSettings(), ReadValidator.UNVALIDATED_KEY);
+    return new ScopedGateway(getSession(), getTransaction(), getSettings(), Round.UNVALIDATED_KEY);
   }
 
   @Override
@@ -177,13 +177,12 @@ abstract class RoutingGateway implements ShardGateway {
         && call.statement().effects().hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)) {
       // The test follows each redirect, which can reveal a move of the home bucket.
       Dispatcher dispatcher = createDispatcher();
-      return dispatcher.confirmTimestamp(
-          repeatUntilExecuted(
-                  () ->
-                      usesFormerHomeShard() && getSession().readsOnlyDefinitions()
-                          ? dispatcher.tryExecute(getHomeShardId(), BucketSet.EMPTY, call)
-                          : dispatcher.tryExecute(findOwner(bucket), BucketSet.of(bucket), call))
-              .whenComplete((_, _) -> dispatcher.finishRound()));
+      return repeatUntilExecuted(
+              () ->
+                  usesFormerHomeShard() && getSession().readsOnlyDefinitions()
+                      ? dispatcher.tryExecute(getHomeShardId(), BucketSet.EMPTY, call)
+                      : dispatcher.tryExecute(findOwner(bucket), BucketSet.of(bucket), call))
+          .whenComplete((_, _) -> dispatcher.finishRound());
     }
     return executeOn(() -> getRouting().getOwner(bucket), BucketSet.of(bucket), call);
   }
@@ -221,9 +220,8 @@ abstract class RoutingGateway implements ShardGateway {
   private CompletableFuture<Result> executeOn(
       IntSupplier router, BucketSet buckets, ShardCall call) {
     Dispatcher dispatcher = createDispatcher();
-    return dispatcher.confirmTimestamp(
-        repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call))
-            .whenComplete((_, _) -> dispatcher.finishRound()));
+    return repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call))
+        .whenComplete((_, _) -> dispatcher.finishRound());
   }
 
   private static <T> CompletableFuture<T> repeatUntilExecuted(
@@ -240,9 +238,7 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public CompletableFuture<List<ShardResult>> scatterCall(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
-    Dispatcher dispatcher = createDispatcher();
-    return dispatcher.confirmTimestamp(
-        Scatter.run(getClient().getView(), dispatcher, buckets, callFactory));
+    return Scatter.run(getClient().getView(), createDispatcher(), buckets, callFactory);
   }
 
   @Override
@@ -258,7 +254,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public void restrictToPartition(long partitionHash) {
-    getSession().getStatement().reads.restrictToPartition(getReadKey(), partitionHash);
+    getSession().getStatement().reads.readSet.restrictToPartition(getReadKey(), partitionHash);
   }
 
   @Override
@@ -345,17 +341,23 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public void requestRepetition() {
-    getSession().getStatement().reads.requestRepetition();
+    ReadValidator reads = getSession().getStatement().reads;
+    if (reads.canRepeatAttempt() && reads.needs.tryConsumeRepetition()) {
+      throw new ReadConflictException();
+    }
   }
 
   @Override
   public void validateNextLock() {
-    getSession().getStatement().reads.validateNextLock();
+    ReadValidator reads = getSession().getStatement().reads;
+    if (reads.canRepeatAttempt()) {
+      reads.steps.setScannedUnlockedRows(true);
+    }
   }
 
   @Override
   public void supersedeReads() {
-    getSession().getStatement().reads.supersedeRounds();
+    getSession().getStatement().reads.readSet.supersedeRounds();
   }
 
   @Override
@@ -365,12 +367,13 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public boolean maySkipKeyLocks() {
-    return getSession().getStatement().reads.maySkipKeyLocks();
+    ReadValidator reads = getSession().getStatement().reads;
+    return !reads.needs.locksExistingKeys && reads.canRepeatAttempt();
   }
 
   @Override
   public void requireKeyLocks() {
-    getSession().getStatement().reads.requireKeyLocks();
+    getSession().getStatement().reads.needs.locksExistingKeys = true;
   }
 
   @Override
@@ -380,12 +383,12 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public void separateSteps() {
-    getSession().getStatement().reads.separateSteps();
+    getSession().getStatement().reads.steps.separateSteps();
   }
 
   @Override
   public void finishStep() {
-    getSession().getStatement().reads.finishStep();
+    getSession().getStatement().reads.steps.finishStep();
   }
 
   @Override
