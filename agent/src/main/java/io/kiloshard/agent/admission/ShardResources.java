@@ -1,5 +1,7 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.ShardStatement.Access;
+
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.commit.CommitPipeline;
@@ -42,6 +44,27 @@ public record ShardResources(
   /** See {@link ShardRuntime#restartOnFailure}. */
   public void restartOnFailure(CompletableFuture<?> step) {
     runtime.restartOnFailure(step);
+  }
+
+  /**
+   * Must precede the commit of a catalog change. A statement cannot read below its timestamp
+   * afterwards, whereas a transaction can, as in PostgreSQL, unless the shard joins with it.
+   */
+  public void recordCatalogCommit(long timestamp) {
+    isolation.getClock().raiseHorizon(timestamp);
+    if (!runtime.getCatalog().shardIds().contains(runtime.getShardId())) {
+      isolation.getTimestampHistory().forgetCommits(timestamp);
+    }
+  }
+
+  /** Whether a statement such as CREATE INDEX CONCURRENTLY is in progress. */
+  public boolean hasMaintenance() {
+    return !requests
+        .findRequests(
+            request ->
+                request instanceof PendingStatement statement
+                    && statement.getAccess() == Access.MAINTENANCE)
+        .isEmpty();
   }
 
   /** Counts a rejected statement and returns its error. */

@@ -538,7 +538,7 @@ public final class Transaction extends TransactionPart {
                 && participation.cutId() != 0
                 && reply instanceof Completed
                 && backend.getPid() != 0) {
-              shard.isolation().recordImport(participation.cutId());
+              shard.isolation().getCuts().recordImport(participation.cutId(), shard::hasMaintenance);
             }
             if (reply instanceof Completed batch
                 && batch.portalId() != 0
@@ -619,13 +619,12 @@ public final class Transaction extends TransactionPart {
                             () -> handler.accept(reply, shard.barrier().isStale(statement)))));
   }
 
-  /** No read below the timestamp of a catalog change can be served after it. */
   private CompletableFuture<ShardReply> publishCommit(
       long timestamp, Supplier<CompletableFuture<ShardReply>> commit) {
     if (!changesCatalog) {
       return commit.get();
     }
-    shard.isolation().getClock().raiseHorizon(timestamp);
+    shard.recordCatalogCommit(timestamp);
     return shard.barrier().commitCatalogChange(changesSchema, commit);
   }
 
