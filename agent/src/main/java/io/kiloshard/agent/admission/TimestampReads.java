@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.agent.cache.PartitionActivity;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.TimestampHistory;
@@ -11,15 +12,18 @@ import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.micrometer.core.instrument.Counter;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -53,6 +57,7 @@ public final class TimestampReads {
   private final ShardClock clock;
   private final AgentClock agentClock;
   private final TimestampHistory history;
+  private final PartitionActivity partitions;
   private final ConstructedSnapshots snapshots;
   private final RetainedSnapshots retainedSnapshots;
   private final Map<Outcome, Counter> counters = new EnumMap<>(Outcome.class);
@@ -66,6 +71,7 @@ public final class TimestampReads {
     clock = shard.isolation().getClock();
     agentClock = runtime.getAgent().getClock(runtime.getEventLoop());
     history = shard.isolation().getTimestampHistory();
+    partitions = shard.writes().createPartitionActivity();
   }
 
   /** Runs a read through {@code executor}, which must give its statement the {@link Attempt}. */
@@ -77,14 +83,27 @@ public final class TimestampReads {
     var first = new Attempt(timestamp, arrivalTime, /* mayReadCurrentState= */ true);
     executor.accept(
         first,
-        reply -> {
-          if (first.isOutdated) {
-            executor.accept(
-                new Attempt(timestamp, arrivalTime, /* mayReadCurrentState= */ false), replySink);
-          } else {
-            replySink.accept(reply);
-          }
-        });
+        reply ->
+            first.checkPartition(
+                () -> {
+                  if (first.isOutdated) {
+                    executor.accept(
+                        new Attempt(timestamp, arrivalTime, /* mayReadCurrentState= */ false),
+                        replySink);
+                  } else {
+                    replySink.accept(reply);
+                  }
+                }));
+  }
+
+  private long getLoopNanos() {
+    return shard.runtime().getEventLoop().ticker().nanoTime();
+  }
+
+  /** Returns null unless the read selects one partition, and can be repeated. */
+  private static @Nullable Long findPartitionHash(PendingStatement statement) {
+    ReadScope scope = statement.request.readScope();
+    return scope == null || statement.request.transaction() != null ? null : scope.partitionHash();
   }
 
   private void countOutcome(Outcome outcome) {
@@ -101,12 +120,16 @@ public final class TimestampReads {
 
   private record Import(String name, Runnable release) {}
 
+  /** A read of the current state, whose table has had later commits since {@code sinceNanos}. */
+  private record PartitionRead(Execute request, long partitionHash, long sinceNanos) {}
+
   /** One execution of a read. */
   public final class Attempt {
     private final long timestamp;
     private final long arrivalTime;
     private final boolean mayReadCurrentState;
     private @Nullable Import snapshot;
+    private @Nullable PartitionRead uncheckedRead;
     private boolean isSnapshotKept;
     private boolean isAdmitted;
     private boolean isOutdated;
@@ -198,8 +221,9 @@ public final class TimestampReads {
           snapshots.isAvailable()
               ? statement.isBatchable()
                   && statement.request.transaction() == null
-                  && !history.mayHaveCommitAfter(timestamp - BUSY_NANOS, rows)
-              : !history.mayHaveCommitAfter(timestamp, rows);
+                  && (isQuietPartition(statement)
+                      || !history.mayHaveCommitAfter(timestamp - BUSY_NANOS, rows))
+              : isQuietPartition(statement) || !history.mayHaveCommitAfter(timestamp, rows);
       if (statement.isFinished() || (mayReadCurrentState && prefersCurrentState)) {
         return CompletableFuture.allOf();
       }
@@ -214,6 +238,41 @@ public final class TimestampReads {
                                   statement,
                                   written.map(Snapshot::getName),
                                   () -> constructed.ifPresent(Snapshot::release))));
+    }
+
+    private boolean isQuietPartition(PendingStatement statement) {
+      Long hash = findPartitionHash(statement);
+      return hash != null
+          && !partitions.hasEndedCommit(statement.request, hash, getLoopNanos() - BUSY_NANOS);
+    }
+
+    /** Runs {@code action} once {@link #isOutdated} is final. */
+    private void checkPartition(Runnable action) {
+      PartitionRead read = uncheckedRead;
+      if (read == null) {
+        action.run();
+        return;
+      }
+      partitions.checkVisibleCommits(
+          read.request(),
+          read.partitionHash(),
+          read.sinceNanos(),
+          hasCommit -> {
+            isOutdated = hasCommit;
+            countOutcome(hasCommit ? Outcome.OUTDATED : Outcome.CURRENT_STATE);
+            action.run();
+          });
+    }
+
+    /** Returns false if the later commits outdate the read, whichever partitions they have. */
+    private boolean deferToPartitionCheck(PendingStatement statement) {
+      Long hash = findPartitionHash(statement);
+      long nowNanos = getLoopNanos();
+      OptionalLong ageNanos = history.findAgeOfCommitsAfter(timestamp, statement.getFootprint());
+      if (hash != null && ageNanos.isPresent()) {
+        uncheckedRead = new PartitionRead(statement.request, hash, nowNanos - ageNanos.getAsLong());
+      }
+      return uncheckedRead != null;
     }
 
     private CompletableFuture<Void> importRetained(
@@ -242,7 +301,13 @@ public final class TimestampReads {
         return reply;
       }
       Outcome outcome = findOutcome(statement, reply);
-      countOutcome(outcome);
+      if (outcome == Outcome.OUTDATED
+          && reply instanceof Completed
+          && deferToPartitionCheck(statement)) {
+        outcome = Outcome.CURRENT_STATE;
+      } else {
+        countOutcome(outcome);
+      }
       // A transaction that has run a query can import no snapshot.
       isOutdated = outcome == Outcome.OUTDATED && statement.request.transaction() == null;
       if (outcome != Outcome.CURRENT_STATE && outcome != Outcome.SNAPSHOT) {

@@ -188,6 +188,7 @@ public final class CommitObserver {
         invalidateShard();
       }
       for (TableName table : transaction.inheritedTables) {
+        publisher.commitEnds.recordCommit(table, null, getNanos());
         publisher.getIndexBacklog().recordChange(table, null);
         invalidateTable(publisher.findReachableBuckets(), table);
       }
@@ -207,6 +208,10 @@ public final class CommitObserver {
       publisher.recordWrittenBuckets(transaction.buckets);
     }
     publisher.recordTransactionEnd(id);
+  }
+
+  public PartitionActivity createPartitionActivity() {
+    return new PartitionActivity(publisher, transactions.values(), this::hasOutdatedPlan);
   }
 
   /** Returns a sink that delays its reply until all caches have the writes of the transaction. */
@@ -416,6 +421,7 @@ public final class CommitObserver {
     }
     Long partitionHash = isOutdated ? null : change.partitionHash();
     publisher.commitStarts.recordCommit(table, partitionHash, startNanos);
+    publisher.commitEnds.recordCommit(table, partitionHash, getNanos());
     publisher.getIndexBacklog().recordChange(table, partitionHash);
     if (partitionHash != null) {
       recordWrite(write, partitionHash, change.row(), startNanos);
@@ -434,6 +440,7 @@ public final class CommitObserver {
 
   private void invalidateShard() {
     publisher.commitStarts.recordCommit(null, null, getNanos());
+    publisher.commitEnds.recordCommit(null, null, getNanos());
     publisher.getIndexBacklog().recordChange(null, null);
     publisher.invalidateBuckets(publisher.findReachableBuckets());
     recordSchemaChange(Invalidations.ALL_TABLES);

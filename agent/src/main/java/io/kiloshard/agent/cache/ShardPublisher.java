@@ -26,6 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardPublisher {
   final CommitStarts commitStarts;
+
+  /** The same for the time at which the agent has learned a commit's changes, after its end. */
+  final CommitStarts commitEnds;
+
+  /** The commits that no reply waits for any more, and whose changes are unknown. */
+  int overdueCommitCount;
+
   private final ChangePublisher publisher;
   private final ReplyFence fence;
   private final IndexBacklog indexBacklog;
@@ -57,6 +64,7 @@ public final class ShardPublisher {
     this.publisher = publisher;
     fence = new ReplyFence(publisher.loop, this::markOverdueCommit);
     commitStarts = new CommitStarts(publisher.loop.ticker().nanoTime());
+    commitEnds = new CommitStarts(publisher.loop.ticker().nanoTime());
     this.shardId = shardId;
     this.schemaVersion = schemaVersion;
     this.epoch = epoch;
@@ -228,7 +236,11 @@ public final class ShardPublisher {
         addPendingWrite(
             buckets.intersect(findReachableBuckets()), Invalidations.ALL_TABLES, null, false);
     delayReplies(buckets, awaitPendingWrites());
-    return () -> removePendingWrite(entry);
+    overdueCommitCount++;
+    return () -> {
+      overdueCommitCount--;
+      removePendingWrite(entry);
+    };
   }
 
   /** Attributes the changes that were just published to {@code buckets}. */

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.isolation;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import java.util.ArrayDeque;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -24,7 +26,11 @@ public final class TimestampHistory {
    * @param maxTimestamp at least the timestamps of this commit and of all recorded before it
    */
   private record Commit(
-      long timestamp, long maxTimestamp, WriteSet writes, CompletableFuture<Void> end) {}
+      long timestamp,
+      long maxTimestamp,
+      long beginNanos,
+      WriteSet writes,
+      CompletableFuture<Void> end) {}
 
   private final ShardClock clock;
   private final Deque<Commit> commits = new ArrayDeque<>();
@@ -92,7 +98,13 @@ public final class TimestampHistory {
    * succeeded.
    */
   Runnable beginCommit(long timestamp, WriteSet writes) {
-    var commit = new Commit(timestamp, clock.getLastTimestamp(), writes, new CompletableFuture<>());
+    var commit =
+        new Commit(
+            timestamp,
+            clock.getLastTimestamp(),
+            Environment.getNanos(),
+            writes,
+            new CompletableFuture<>());
     commits.add(commit);
     unfinishedCommits.add(commit);
     while (commits.size() > MAX_COMMIT_COUNT
@@ -117,6 +129,19 @@ public final class TimestampHistory {
   /** Tests whether {@code rows} may have a commit above {@code timestamp}. */
   public boolean mayHaveCommitAfter(long timestamp, Footprint rows) {
     return timestamp < forgottenTimestamp || !listCommitsAfter(timestamp, rows).isEmpty();
+  }
+
+  /**
+   * Returns how long ago the first commit above {@code timestamp} on {@code rows} began, or nothing
+   * if there is none, or some are forgotten.
+   */
+  public OptionalLong findAgeOfCommitsAfter(long timestamp, Footprint rows) {
+    long nowNanos = Environment.getNanos();
+    return timestamp < forgottenTimestamp
+        ? OptionalLong.empty()
+        : listCommitsAfter(timestamp, rows).stream()
+            .mapToLong(commit -> nowNanos - commit.beginNanos)
+            .max();
   }
 
   /**

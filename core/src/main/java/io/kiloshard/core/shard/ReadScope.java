@@ -56,6 +56,10 @@ public record ReadScope(
     return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, null, timestamp);
   }
 
+  public ReadScope withPartition(@Nullable Long newHash) {
+    return new ReadScope(tables, earlierTables, cutId, isLastStep, buckets, newHash, timestamp);
+  }
+
   /** Asks only for the commit age of a query of a page. */
   public static ReadScope ofPage(@Nullable Long partitionHash) {
     return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, partitionHash);

@@ -23,6 +23,7 @@ record LookupJoinOperator(CompiledBinding driver, WithOperator join, LookupJoinN
     TextFormatCheck.checkColumns(driver.node().columns(), context.getSettings());
     RowRange page =
         new BucketResolver(node.parameterTypes(), parameters).resolveRange(node.range());
+    context.getGateway().expectLaterQueries();
     return fillPage(context, parameters, page.limit(), getFirstPrefixLength(page));
   }
 

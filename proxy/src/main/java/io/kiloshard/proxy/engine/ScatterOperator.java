@@ -18,12 +18,14 @@ import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.MergeSortNode;
+import io.kiloshard.sql.plan.PartitionFilter;
 import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.ScatterNode;
 import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.plan.ShortKeyList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -100,8 +102,13 @@ final class ScatterOperator implements CursorOperator {
 
   private CompletableFuture<Result> mergeShards(
       ScatterGateway gateway, Parameters parameters, long offset, long limit) {
+    PartitionFilter partition = scatter.partition();
+    OptionalLong partitionHash =
+        partition == null
+            ? OptionalLong.empty()
+            : createResolver(parameters).hashPartition(partition.column(), partition.value());
     return merger.execute(
-        gateway,
+        partitionHash.isEmpty() ? gateway : gateway.restrictToPartition(partitionHash.getAsLong()),
         resolveBuckets(parameters),
         query.selectArguments(parameters),
         () -> KeyPruner.createPruner(query, parameters),

@@ -55,6 +55,9 @@ record WithOperator(List<CompiledBinding> bindings, Operator body, IntermediateM
   private CompletableFuture<Void> materializeInputs(IntermediateResults results) {
     SessionSettings settings = results.getContext().getSettings();
     bindings.forEach(binding -> TextFormatCheck.checkColumns(binding.node().columns(), settings));
+    if (bindings.size() > 1 || !(body instanceof RouteOperator)) {
+      results.getContext().getGateway().expectLaterQueries();
+    }
     return Futures.runSequentially(
         bindings,
         binding ->

@@ -49,7 +49,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ScatterGateway asOneRead() {
-    return Round.UNVALIDATED_KEY.equals(getReadKey())
+    return getReadKey() != null && !(getReadKey() instanceof CommitWatch)
         ? this
         : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
   }
@@ -253,8 +253,17 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public void restrictToPartition(long partitionHash) {
-    getSession().getStatement().reads.readSet.restrictToPartition(getReadKey(), partitionHash);
+  public ScatterGateway restrictToPartition(long partitionHash) {
+    if (getReadKey() instanceof CommitWatch) {
+      return this;
+    }
+    var gateway = (RoutingGateway) asOneRead();
+    getSession()
+        .getStatement()
+        .reads
+        .readSet
+        .restrictToPartition(gateway.getReadKey(), partitionHash);
+    return gateway;
   }
 
   @Override
@@ -327,6 +336,14 @@ abstract class RoutingGateway implements ShardGateway {
   public boolean canSpeculate() {
     StatementState statement = getSession().getStatement();
     return statement.reads.isUnused() && !statement.readsAtTimestamp();
+  }
+
+  @Override
+  public void expectLaterQueries() {
+    TimestampRead timestampRead = getSession().getStatement().timestampRead;
+    if (timestampRead != null) {
+      timestampRead.expectLaterQueries();
+    }
   }
 
   @Override

@@ -42,8 +42,10 @@ public interface ScatterGateway {
   CompletableFuture<Optional<RowBatch>> tryReadAgentPage(
       BucketSet buckets, PageCall call, PageMerge merge);
 
-  /** Declares that the calls of an {@link #asOneRead} gateway select only one partition's rows. */
-  default void restrictToPartition(long partitionHash) {}
+  /** Returns an {@link #asOneRead} gateway for calls that select only rows of one partition. */
+  default ScatterGateway restrictToPartition(long partitionHash) {
+    return this;
+  }
 
   /** Runs the replacement of a page that agents have not returned, possibly after others. */
   <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read);

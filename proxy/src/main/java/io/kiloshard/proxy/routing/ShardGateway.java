@@ -100,6 +100,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Declares that another call will follow the next one, so that agents delay both less. */
   void expectMoreRounds();
 
+  /** Declares that the statement selects rows again after its next queries, which may be slow. */
+  void expectLaterQueries();
+
   /** Whether the attempt's queries can show an earlier state than its other calls. */
   boolean readsAtTimestamp();
 

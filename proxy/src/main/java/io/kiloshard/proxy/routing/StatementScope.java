@@ -83,6 +83,9 @@ final class StatementScope implements StatementExecutor.Scope {
   public void endAttempt() {
     // The portals of a completed attempt keep their snapshots.
     statement.reads.releaseCut();
+    if (statement.timestampRead != null) {
+      statement.timestampRead.releaseTimestamp();
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StepKind;
+import io.kiloshard.proxy.transaction.SnapshotRetention;
 import io.kiloshard.proxy.transaction.Transaction;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class TimestampRead {
   private @Nullable TimestampMargin margin;
 
   private long proxyTime;
+  private boolean hasFinishedRound;
 
   /** The lowest upper bound of the time that an agent has read since the statement's start. */
   private long agentTime;
@@ -41,6 +43,11 @@ final class TimestampRead {
 
   private boolean isUnsupported;
 
+  /** Whether a later round may need the timestamp after the shards' history has ended. */
+  private boolean needsRetention;
+
+  private @Nullable SnapshotRetention retention;
+
   /**
    * @param replacesCut whether the attempt would otherwise take a cut
    * @param previous the statement's last attempt at a timestamp, if any
@@ -49,6 +56,7 @@ final class TimestampRead {
     this.session = session;
     this.replacesCut = replacesCut;
     agentTime = previous == null ? NO_AGENT_TIME : previous.agentTime;
+    needsRetention = previous != null && (previous.needsRetention || previous.hasFinishedRound);
   }
 
   /** Whether the attempt may use no page of the agents, and no speculative read. */
@@ -63,6 +71,18 @@ final class TimestampRead {
 
   void markUnsupported() {
     isUnsupported = true;
+  }
+
+  /** See {@link ShardGateway#expectLaterQueries}. */
+  void expectLaterQueries() {
+    needsRetention = true;
+  }
+
+  /** Must be called at the end of the attempt. Its portals keep their snapshots. */
+  void releaseTimestamp() {
+    if (retention != null) {
+      retention.release();
+    }
   }
 
   /** Returns null if {@code call} is left to {@code validator}. */
@@ -94,7 +114,11 @@ final class TimestampRead {
       return null;
     }
     round.importsSnapshot = true;
-    return CompletableFuture.completedFuture(scope);
+    if (needsRetention && retention == null) {
+      retention = SnapshotRetention.start(session.getClient(), scope.timestamp());
+    }
+    return CompletableFuture.completedFuture(
+        scope.withPartition(validator.readSet.findPartitionHash(round)));
   }
 
   /** See {@link ReadScope#ofTimestamp}. */
@@ -123,7 +147,9 @@ final class TimestampRead {
       margin.recordUnusedMargin();
     }
     margin = null;
-    return !hasHiddenCommit || agentTime <= requireNonNull(scope).timestamp();
+    boolean isConfirmed = !hasHiddenCommit || agentTime <= requireNonNull(scope).timestamp();
+    hasFinishedRound |= isConfirmed;
+    return isConfirmed;
   }
 
   private boolean runsOutsideTransaction(Round round, ShardCall call) {

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *     many
  * @param partitionPage null unless the query selects one whole partition. It then has the same rows
  *     in the order of an index, and takes the arguments of {@code query}
+ * @param partition null unless no write to another partition can change the statement's result
  */
 public record ScatterNode(
     ShardQuery query,
     int visibleColumnCount,
     String locking,
     boolean isLookup,
-    @Nullable MergeSortNode partitionPage)
+    @Nullable MergeSortNode partitionPage,
+    @Nullable PartitionFilter partition)
     implements RowSourceNode {
   @Override
   public ScatterNode getScatter() {

@@ -21,6 +21,7 @@ import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.plan.CacheablePage;
 import io.kiloshard.sql.plan.Invalidation;
+import io.kiloshard.sql.plan.PartitionFilter;
 import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.SqlTemplate;
 import io.kiloshard.sql.syntax.Expression;
@@ -72,6 +73,35 @@ final class CacheablePagePlanner {
         ? new CacheablePagePlanner(analysis, requireNonNull(source.getTable()), parameterTypes)
             .planSelect(select.where())
         : null;
+  }
+
+  /** Returns null unless the statement is a query whose result depends only on one partition. */
+  static @Nullable PartitionFilter findPartitionFilter(Analysis analysis) {
+    Block block = analysis.root();
+    QueryBody.Select select = block.getSelect();
+    if (select == null
+        || select.where() == null
+        || block.getSources().size() != 1
+        || block.getSubtreeSources().size() != 1
+        || !analysis.writes().isEmpty()
+        || !analysis.lockingBlocks().isEmpty()
+        || !analysis.features().isEmpty()) {
+      return null;
+    }
+    Source source = block.getSources().getFirst();
+    if (!source.isDistributed() || !source.isPlainTable()) {
+      return null;
+    }
+    Table table = requireNonNull(source.getTable());
+    var planner = new CacheablePagePlanner(analysis, table, new int[0]);
+    planner.filters.addAll(Comparison.flattenOperands(select.where(), Expression.Operator.AND));
+    for (Column column : Invalidation.listPartitionColumns(table)) {
+      KeyValue value = planner.findEqualValue(column);
+      if (value != null) {
+        return new PartitionFilter(WriteScope.PartitionColumn.of(table, column), value);
+      }
+    }
+    return null;
   }
 
   private @Nullable CacheablePage planSelect(Expression where) {

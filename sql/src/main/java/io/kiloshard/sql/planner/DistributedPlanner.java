@@ -25,6 +25,7 @@ import io.kiloshard.sql.plan.ChooseExchangeNode;
 import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.LimitNode;
+import io.kiloshard.sql.plan.PartitionFilter;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.PrunePageNode;
@@ -140,12 +141,13 @@ final class DistributedPlanner {
                 : List.of(planner.planModification());
     CacheablePage page = CacheablePagePlanner.planPage(analysis, description.parameterTypes());
     BitSet singleUseParameters = PlanLowering.findSingleUseParameters(analysis);
+    PartitionFilter partition = CacheablePagePlanner.findPartitionFilter(analysis);
     boolean allowsExchange = allowsExchange(analysis);
     List<PlanNode> trees =
         plans.stream()
             .map(
                 plan ->
-                    new PlanLowering(plan.parameterTypes(), singleUseParameters, context)
+                    new PlanLowering(plan.parameterTypes(), singleUseParameters, partition, context)
                         .createTree(allowsExchange ? plan.withoutCombiners() : plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
@@ -221,7 +223,8 @@ final class DistributedPlanner {
     QueryPlanner planner = createPlanner(false);
     planner.keepSubqueriesInPlace();
     DistributedPlan plan = finishQuery(planner, planner.planOnOneShard(root), null);
-    return new PlanLowering(plan.parameterTypes(), new BitSet(), context).createTree(plan, null);
+    return new PlanLowering(plan.parameterTypes(), new BitSet(), null, context)
+        .createTree(plan, null);
   }
 
   private static boolean needsTransaction(DistributedPlan plan) {

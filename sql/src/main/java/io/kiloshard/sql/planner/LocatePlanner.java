@@ -161,7 +161,7 @@ final class LocatePlanner {
             ShardStatement.Access.READ,
             null,
             new EffectAnalyzer(analysis));
-    return new ScatterNode(query, identity.columns().size(), "", true, null);
+    return new ScatterNode(query, identity.columns().size(), "", true, null, null);
   }
 
   /** Returns a statement without effect that waits for LOCK TABLE as the client's does. */

@@ -11,6 +11,7 @@ import io.kiloshard.sql.plan.LockRowsNode;
 import io.kiloshard.sql.plan.LookupJoinNode;
 import io.kiloshard.sql.plan.MergeSortNode;
 import io.kiloshard.sql.plan.ModifyNode;
+import io.kiloshard.sql.plan.PartitionFilter;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.RouteNode;
@@ -26,7 +27,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the steps of a distributed plan into a tree of nodes. */
-record PlanLowering(int[] parameterTypes, BitSet singleUseParameters, PlanningContext context) {
+record PlanLowering(
+    int[] parameterTypes,
+    BitSet singleUseParameters,
+    @Nullable PartitionFilter partition,
+    PlanningContext context) {
   /** Returns the value for {@link ShardQuery#singleUseParameters}. */
   static BitSet findSingleUseParameters(Analysis analysis) {
     var used = new BitSet();
@@ -112,7 +117,8 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters, PlanningCo
             step.isLookup(),
             step.isLookup() && merge.sortKeys().isEmpty() && merge.locking().isEmpty()
                 ? PartitionLookupPlanner.planPage(step.statement(), context)
-                : null);
+                : null,
+            partition);
     return merge.sortKeys().isEmpty()
         ? scatter
         : new MergeSortNode(scatter, merge.sortKeys(), cacheable);

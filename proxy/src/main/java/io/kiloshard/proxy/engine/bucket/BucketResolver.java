@@ -10,7 +10,9 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.WriteScope.PartitionColumn;
 import io.kiloshard.pgwire.value.ArrayValues;
+import io.kiloshard.pgwire.value.PartitionHashes;
 import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.pgwire.value.ValueDecoder;
 import io.kiloshard.proxy.engine.merge.RowRange;
@@ -60,6 +62,14 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
   public int findKeyBucket(KeyKind kind, KeyValue key) {
     byte[] value = getBytes(key);
     return value == null ? NO_BUCKET : hashKey(kind, getType(key), isBinary(key), value);
+  }
+
+  /** Returns nothing if only a shard can interpret {@code key}. */
+  public OptionalLong hashPartition(PartitionColumn column, KeyValue key) {
+    byte[] value = getBytes(key);
+    return value == null
+        ? OptionalLong.empty()
+        : PartitionHashes.hashValue(column, getType(key), isBinary(key), value);
   }
 
   /** Returns the buckets to run on. An empty constraint gets one, which has no matching row. */

@@ -58,6 +58,7 @@ public final class ExchangeExecution {
   /** The agents keep the result's rows until it has ended, has failed or is closed. */
   public static CompletableFuture<Result> execute(
       ExchangeNode node, ExchangeLimits limits, ShardGateway gateway, Parameters parameters) {
+    gateway.expectLaterQueries();
     var execution = new ExchangeExecution(node, limits, gateway, parameters);
     return execution.releaseAtEnd(Futures.callSafely(execution::runNextStage));
   }

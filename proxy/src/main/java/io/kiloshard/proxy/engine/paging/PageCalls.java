@@ -77,14 +77,6 @@ final class PageCalls {
     return lookup == null ? null : new PageCall(query, parameters, null, lookup);
   }
 
-  /** Returns nothing unless the query selects only rows of one partition. */
-  OptionalLong findPartitionHash(Parameters parameters) {
-    return cacheable == null
-        ? OptionalLong.empty()
-        : hashPartition(
-            cacheable, new BucketResolver(query.statement().parameterTypes(), parameters));
-  }
-
   /** Describes a call that has an index lookup. */
   ScatterPlan.Method describeIndexMethod() {
     CacheablePage.IndexQuery index = requireNonNull(requireNonNull(cacheable).indexQuery());
@@ -111,12 +103,7 @@ final class PageCalls {
   }
 
   private static OptionalLong hashPartition(CacheablePage page, BucketResolver values) {
-    KeyValue partition = page.partitionValue();
-    byte[] value = values.getBytes(partition);
-    return value == null
-        ? OptionalLong.empty()
-        : PartitionHashes.hashValue(
-            page.partitionColumn(), values.getType(partition), values.isBinary(partition), value);
+    return values.hashPartition(page.partitionColumn(), page.partitionValue());
   }
 
   private static byte @Nullable [] convertValue(

@@ -115,7 +115,6 @@ final class PageSearch {
   }
 
   private CompletableFuture<Optional<RowBatch>> searchShards(BucketSet buckets) {
-    statements.getPageCalls().findPartitionHash(parameters).ifPresent(gateway::restrictToPartition);
     shardCount = Math.max(gateway.countShards(buckets), 1);
     Window estimate =
         shardCount == 1 || isShallow(range)
