@@ -8,9 +8,13 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.health.MachineReport.ShardQueue;
 import io.kiloshard.core.shard.LoadReport;
 import io.netty.channel.EventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -18,6 +22,8 @@ import java.util.stream.Collectors;
 public final class AgentLoad {
   /** A statement is late if it has taken longer than {@code move_target_latency_millis}. */
   public record StatementCounts(long totalCount, long lateCount) {}
+
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private AgentLoad() {}
 
@@ -35,6 +41,33 @@ public final class AgentLoad {
             .collect(
                 Collectors.toMap(
                     shard -> shard.runtime().getShardId(), shard -> shard.metrics().getLoad())));
+  }
+
+  /** Blocks until the event loops have counted the overdue requests of their shards. */
+  public static Map<Integer, ShardQueue> reportQueues(AgentContext agent)
+      throws InterruptedException, ExecutionException {
+    long cutoffNanos = Environment.getNanos() - OVERDUE_NANOS;
+    Map<Integer, ShardQueue> queues = new HashMap<>();
+    for (ShardResources shard : listResources(agent)) {
+      int overdueCount =
+          shard
+              .runtime()
+              .getEventLoop()
+              .submit(
+                  () ->
+                      shard
+                          .requests()
+                          .findRequests(request -> request.receivedNanos - cutoffNanos < 0)
+                          .size())
+              .get();
+      queues.put(
+          shard.runtime().getShardId(),
+          new ShardQueue(
+              shard.metrics().getStatementCount(),
+              (long) shard.metrics().rejectedStatements.count(),
+              overdueCount));
+    }
+    return queues;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.admission.WaitReason;
+
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.TimestampReads;
 import io.kiloshard.agent.isolation.ShardIsolation;
@@ -42,11 +44,11 @@ final class SnapshotRequests {
 
   void handleRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
     switch (request) {
-      case ReserveCut reserve -> sendReply(isolation.reserveCut(reserve, origin), replySink);
-      case TakeCut take -> sendReply(isolation.takeCut(take), replySink);
+      case ReserveCut reserve -> sendReply(isolation.reserveCut(reserve, origin), WaitReason.CUT, replySink);
+      case TakeCut take -> sendReply(isolation.takeCut(take), WaitReason.CUT, replySink);
       case RetainSnapshot retain when !leases.admitsRetention(retain) ->
           replySink.accept(new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE));
-      case RetainSnapshot retain -> sendReply(retained.retainSnapshot(retain, origin), replySink);
+      case RetainSnapshot retain -> sendReply(retained.retainSnapshot(retain, origin), WaitReason.FENCE, replySink);
       case LeaseHistory lease -> leases.addLease(lease, replySink);
       case ReleaseCut release -> {
         isolation.releaseCut(release.cutId());
@@ -67,7 +69,7 @@ final class SnapshotRequests {
     return isolation.getCuts().hasTransactionCut() || leases.expectsRetention();
   }
 
-  private void sendReply(CompletableFuture<ShardReply> reply, Consumer<ShardReply> replySink) {
-    reply.thenAccept(shard.requests().createRequest(replySink)::completeWithReply);
+  private void sendReply(CompletableFuture<ShardReply> reply, WaitReason reason, Consumer<ShardReply> replySink) {
+    reply.thenAccept(shard.requests().createRequest(reason, replySink)::completeWithReply);
   }
 }
