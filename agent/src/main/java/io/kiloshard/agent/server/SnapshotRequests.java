@@ -1,6 +1,6 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.admission.WaitReason;
+import io.kiloshard.agent.waits.WaitReason;
 
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.TimestampReads;
@@ -48,7 +48,7 @@ final class SnapshotRequests {
       case TakeCut take -> sendReply(isolation.takeCut(take), WaitReason.CUT, replySink);
       case RetainSnapshot retain when !leases.admitsRetention(retain) ->
           replySink.accept(new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE));
-      case RetainSnapshot retain -> sendReply(retained.retainSnapshot(retain, origin), WaitReason.FENCE, replySink);
+      case RetainSnapshot retain -> sendReply(retained.retainSnapshot(retain, origin), WaitReason.READ_TIMESTAMP, replySink);
       case LeaseHistory lease -> leases.addLease(lease, replySink);
       case ReleaseCut release -> {
         isolation.releaseCut(release.cutId());
