@@ -1,7 +1,5 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.shard.ShardStatement.Access;
-
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.commit.CommitPipeline;
@@ -15,6 +13,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.DeferrableTables;
+import io.kiloshard.core.shard.ShardStatement.Access;
 import java.util.concurrent.CompletableFuture;
 
 /**

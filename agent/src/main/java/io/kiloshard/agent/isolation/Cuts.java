@@ -1,7 +1,5 @@
 package io.kiloshard.agent.isolation;
 
-import java.util.function.BooleanSupplier;
-
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.core.shard.ShardRequest.RetainSnapshot;
 import io.kiloshard.core.shard.TableSet;
@@ -10,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.waits.WaitReason;
-
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.TimestampReads;
 import io.kiloshard.agent.isolation.ShardIsolation;
@@ -9,6 +7,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.agent.snapshot.HistoryLeases;
 import io.kiloshard.agent.snapshot.RetainedSnapshots;
+import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest;
@@ -44,11 +43,13 @@ final class SnapshotRequests {
 
   void handleRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
     switch (request) {
-      case ReserveCut reserve -> sendReply(isolation.reserveCut(reserve, origin), WaitReason.CUT, replySink);
+      case ReserveCut reserve ->
+          sendReply(isolation.reserveCut(reserve, origin), WaitReason.CUT, replySink);
       case TakeCut take -> sendReply(isolation.takeCut(take), WaitReason.CUT, replySink);
       case RetainSnapshot retain when !leases.admitsRetention(retain) ->
           replySink.accept(new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE));
-      case RetainSnapshot retain -> sendReply(retained.retainSnapshot(retain, origin), WaitReason.READ_TIMESTAMP, replySink);
+      case RetainSnapshot retain ->
+          sendReply(retained.retainSnapshot(retain, origin), WaitReason.READ_TIMESTAMP, replySink);
       case LeaseHistory lease -> leases.addLease(lease, replySink);
       case ReleaseCut release -> {
         isolation.releaseCut(release.cutId());
@@ -69,7 +70,8 @@ final class SnapshotRequests {
     return isolation.getCuts().hasTransactionCut() || leases.expectsRetention();
   }
 
-  private void sendReply(CompletableFuture<ShardReply> reply, WaitReason reason, Consumer<ShardReply> replySink) {
+  private void sendReply(
+      CompletableFuture<ShardReply> reply, WaitReason reason, Consumer<ShardReply> replySink) {
     reply.thenAccept(shard.requests().createRequest(reason, replySink)::completeWithReply);
   }
 }

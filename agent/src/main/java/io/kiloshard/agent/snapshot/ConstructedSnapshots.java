@@ -44,7 +44,9 @@ public final class ConstructedSnapshots {
   /** Holders may use half of the backends of batches. */
   private static final int CONNECTIONS_PER_HOLDER = 10;
 
-  /** A file lists the commits between its timestamp and its base, which may fill this share of it. */
+  /**
+   * A file lists the commits between its timestamp and its base, which may fill this share of it.
+   */
   private static final int XID_COUNT_DIVISOR = 4;
 
   /** A snapshot that can be imported from {@link #writeFile} until {@link #release}. */

@@ -557,7 +557,10 @@ public final class Transaction extends TransactionPart implements Admission.Owne
                 && participation.cutId() != 0
                 && reply instanceof Completed
                 && backend.getPid() != 0) {
-              shard.isolation().getCuts().recordImport(participation.cutId(), shard::hasMaintenance);
+              shard
+                  .isolation()
+                  .getCuts()
+                  .recordImport(participation.cutId(), shard::hasMaintenance);
             }
             if (reply instanceof Completed batch
                 && batch.portalId() != 0

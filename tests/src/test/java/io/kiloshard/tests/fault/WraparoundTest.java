@@ -1,8 +1,7 @@
 package io.kiloshard.tests.fault;
 
-import static io.kiloshard.tests.harness.AgedShards.advanceCounters;
-
 import static io.kiloshard.core.testing.Polling.waitUntil;
+import static io.kiloshard.tests.harness.AgedShards.advanceCounters;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -10,9 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.catalog.GlobalUniqueKey;
-import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.tests.harness.TestCluster;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -203,7 +203,9 @@ class RepeatableReadTest {
     }
   }
 
-  /** The build waits for the snapshots that it finds, so it overlooks one that is imported later. */
+  /**
+   * The build waits for the snapshots that it finds, so it overlooks one that is imported later.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"REPEATABLE READ", "SERIALIZABLE"})
   void concurrentIndexBuildHidesNoRowFromALateImporter(String isolation) throws Exception {

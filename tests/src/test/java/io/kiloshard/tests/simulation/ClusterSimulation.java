@@ -146,7 +146,14 @@ final class ClusterSimulation {
     return topology
         .createConfig(Path.of("simulation"))
         .withOverrides(
-            Map.of(Setting.PIN_BUSY_EVENT_LOOPS, "false", Setting.BUSY_POLL_MICROS, "0", Setting.SHARD_MAX_CONNECTIONS, Integer.toString(maxConnections)), Map.of());
+            Map.of(
+                Setting.PIN_BUSY_EVENT_LOOPS,
+                "false",
+                Setting.BUSY_POLL_MICROS,
+                "0",
+                Setting.SHARD_MAX_CONNECTIONS,
+                Integer.toString(maxConnections)),
+            Map.of());
   }
 
   private void runSchedule() {

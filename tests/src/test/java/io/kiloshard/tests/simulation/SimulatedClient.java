@@ -87,9 +87,19 @@ final class SimulatedClient {
             .limit(1 + random.nextInt(3))
             .toList();
     // A pause makes the shards retain the snapshot, for longer than their history.
-    int pauseMillis = repeatableRead != null && !writes && random.nextInt(16) == 0 ? 1 << random.nextInt(6, 12) : 0;
-    return Futures.runSequentially(statementWrites, isWrite ->
-                runStatement(isWrite).thenCompose(_ -> pauseMillis == 0 ? CompletableFuture.allOf() : shardClient.scheduleDelay(pauseMillis)))
+    int pauseMillis =
+        repeatableRead != null && !writes && random.nextInt(16) == 0
+            ? 1 << random.nextInt(6, 12)
+            : 0;
+    return Futures.runSequentially(
+            statementWrites,
+            isWrite ->
+                runStatement(isWrite)
+                    .thenCompose(
+                        _ ->
+                            pauseMillis == 0
+                                ? CompletableFuture.allOf()
+                                : shardClient.scheduleDelay(pauseMillis)))
         .thenCompose(
             _ -> {
               write.commitStartNanos = Environment.getNanos();
