@@ -21,6 +21,7 @@ import io.kiloshard.proxy.ddl.AnalysisUpgrade;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
 import io.kiloshard.proxy.ddl.MembershipService;
+import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.proxy.frontend.SqlListener;
@@ -78,7 +79,9 @@ public final class ProxyServer implements AutoCloseable {
         notice -> view.expectRestart(notice.shardIds()));
 
     RpcSecurity security = RpcSecurity.from(config);
-    Map<EventLoop, SessionServices> services = createServices(config, group, view, security);
+    var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
+    Map<EventLoop, SessionServices> services =
+        createServices(config, group, view, security, schemaCleaner);
     ShardClient shardClient = services.values().iterator().next().shardClient();
     controlClient = new ControlClient(security);
     var methods = new ControlMethods();
@@ -95,6 +98,7 @@ public final class ProxyServer implements AutoCloseable {
         catalog.thenCompose(
             _ -> AnalysisUpgrade.upgradeCatalog(new OwnerSession(config, shardClient)));
     metrics.setReadinessCheck(analysis::isDone);
+    catalog.thenRun(() -> schemaCleaner.dropOrphanedSchemas(shardClient));
     catalog.thenRun(() -> IndexService.upgradeIndexes(new OwnerSession(config, shardClient)));
   }
 
@@ -120,7 +124,11 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   private static Map<EventLoop, SessionServices> createServices(
-      ClusterConfig config, EventLoopGroup group, ClusterView view, RpcSecurity security) {
+      ClusterConfig config,
+      EventLoopGroup group,
+      ClusterView view,
+      RpcSecurity security,
+      TemporarySchemaCleaner schemaCleaner) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
@@ -135,6 +143,7 @@ public final class ProxyServer implements AutoCloseable {
               new IdClient(loop, config),
               queryEngine,
               ddlEngine,
+              schemaCleaner,
               settingResolver,
               resultMemory));
     }

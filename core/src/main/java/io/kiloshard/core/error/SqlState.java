@@ -29,6 +29,7 @@ public final class SqlState {
   public static final String INVALID_STATEMENT_NAME = "26000";
   public static final String INVALID_AUTHORIZATION = "28000";
   public static final String INVALID_PASSWORD = "28P01";
+  public static final String DEPENDENT_OBJECTS_STILL_EXIST = "2BP01";
   public static final String INVALID_CURSOR_NAME = "34000";
   public static final String INVALID_SAVEPOINT = "3B001";
   public static final String INVALID_DATABASE_NAME = "3D000";
@@ -46,6 +47,7 @@ public final class SqlState {
   public static final String DUPLICATE_CURSOR = "42P03";
   public static final String DUPLICATE_PREPARED_STATEMENT = "42P05";
   public static final String DUPLICATE_TABLE = "42P07";
+  public static final String INVALID_TABLE_DEFINITION = "42P16";
   public static final String UNAVAILABLE = "53000";
   public static final String OUT_OF_MEMORY = "53200";
   public static final String OVERLOADED = "53300";

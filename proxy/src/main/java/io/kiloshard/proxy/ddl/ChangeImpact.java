@@ -12,6 +12,7 @@ import static io.kiloshard.sql.ddl.ChangeKind.CREATE_TABLE;
 import static io.kiloshard.sql.ddl.ChangeKind.CREATE_UNIQUE_INDEX;
 import static io.kiloshard.sql.ddl.ChangeKind.CREATE_VIEW;
 import static io.kiloshard.sql.ddl.ChangeKind.DROP_TABLE;
+import static io.kiloshard.sql.ddl.ChangeKind.EMPTY_SCHEMA;
 import static io.kiloshard.sql.ddl.ChangeKind.EXTEND_TABLE;
 import static io.kiloshard.sql.ddl.ChangeKind.GRANT;
 import static io.kiloshard.sql.ddl.ChangeKind.TRUNCATE;
@@ -44,7 +45,8 @@ import org.jspecify.annotations.Nullable;
 final class ChangeImpact {
   /** These affect a cached page only by changing its table's definition. */
   private static final Set<ChangeKind> INDEPENDENT_KINDS =
-      Set.of(COMMENT, GRANT, CREATE_VIEW, CREATE_OBJECT, ALTER_SEQUENCE, ALTER_OBJECT);
+      Set.of(
+          COMMENT, EMPTY_SCHEMA, GRANT, CREATE_VIEW, CREATE_OBJECT, ALTER_SEQUENCE, ALTER_OBJECT);
 
   /** These change no schema, type or function. */
   private static final Set<ChangeKind> TABLE_KINDS =

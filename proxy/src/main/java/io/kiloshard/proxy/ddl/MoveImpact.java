@@ -69,6 +69,7 @@ record MoveImpact(
     return !hasNewFile(old)
         && switch (kind) {
           case COMMENT,
+              EMPTY_SCHEMA,
               GRANT,
               CREATE_TABLE,
               CREATE_VIEW,

@@ -31,6 +31,7 @@ final class MoveWait {
   private static final Set<ChangeKind> ROW_PRESERVING_KINDS =
       Set.of(
           ChangeKind.COMMENT,
+          ChangeKind.EMPTY_SCHEMA,
           ChangeKind.GRANT,
           ChangeKind.CREATE_TABLE,
           ChangeKind.CREATE_VIEW,

@@ -46,11 +46,14 @@ final class SchemaChanger {
   private final Catalog catalog;
   private final ForeignRows foreignRows;
   private final Set<TableName> verifiedIdTables = new HashSet<>();
+  private final List<DdlStatement.SchemaChange> followingChanges = new ArrayList<>();
+  private boolean mayChangeMaterializedViews = true;
   private LockBlockers blockers;
 
   /** Creates a changer for a transaction that has locked {@code catalog}. */
   SchemaChanger(CatalogAccess access, QueryContext context, Catalog catalog) {
     this(access, context.getSettings(), context.getStartTimes(), context.getSearchPath(), catalog);
+    mayChangeMaterializedViews = context.mayChangeMaterializedViews();
   }
 
   private SchemaChanger(
@@ -108,6 +111,13 @@ final class SchemaChanger {
                             new ClaimTables(access)
                                 .rebuildTables(
                                     outdatedClaims, isConcurrent, this::applyInternalChange))
+                    .thenCompose(
+                        _ ->
+                            Futures.runSequentially(
+                                followingChanges,
+                                next ->
+                                    applyOwnChange(
+                                        access, settings, access.gateway().getCatalog(), next)))
                     .thenApply(_ -> result));
   }
 
@@ -143,6 +153,16 @@ final class SchemaChanger {
     return new SchemaChanger(
             access, settings, new StartTimes(0, 0), List.of(), access.gateway().getCatalog())
         .applyStatement(change, List.of(change.sql()), new HashSet<>());
+  }
+
+  /** Applies a statement that reads no time and qualifies its names to a user's object. */
+  static CompletableFuture<Result> applyOwnChange(
+      CatalogAccess access,
+      SessionSettings settings,
+      Catalog catalog,
+      DdlStatement.SchemaChange change) {
+    return new SchemaChanger(access, settings, new StartTimes(0, 0), List.of(), catalog)
+        .applyChange(change, List.of(change.sql()));
   }
 
   private CompletableFuture<Result> applyInternalChange(DdlStatement.SchemaChange change) {
@@ -301,6 +321,9 @@ final class SchemaChanger {
       ShardSchema before,
       ShardSchema after,
       List<String> replayStatements) {
+    followingChanges.addAll(
+        new MaterializedViewRules(catalog, before, after, change.kind(), mayChangeMaterializedViews)
+            .listFollowingChanges());
     Catalog next = builder.buildCatalog();
     List<String> identityStatements = builder.listIdentityStatements();
     List<String> statements =

@@ -7,6 +7,7 @@ import io.kiloshard.sql.plan.BindLiteralsNode;
 import io.kiloshard.sql.plan.BindValueNode;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
+import io.kiloshard.sql.plan.CheckRefreshNode;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
 import io.kiloshard.sql.plan.CheckViewsNode;
 import io.kiloshard.sql.plan.ChooseExchangeNode;
@@ -161,6 +162,8 @@ final class PlanCompiler {
           new ResolveTimesOperator(node.timeTypes(), compileNode(node.input()));
       case CheckTimeTextNode node ->
           new CheckTimeTextOperator(node.casts(), compileNode(node.input()));
+      case CheckRefreshNode node ->
+          new CheckRefreshOperator(node.table(), compileNode(node.input()));
       case CheckViewsNode node ->
           new CheckViewsOperator(node, engine.getViewPrivileges(), compileNode(node.input()));
       case ChooseKeysetNode node ->

@@ -34,6 +34,9 @@ public interface QueryContext {
 
   boolean isReadOnly();
 
+  /** Whether the statement is part of a command on a materialized view, or restores a dump. */
+  boolean mayChangeMaterializedViews();
+
   /** Whether the executed query is one of several that make up the client's statement. */
   default boolean isSubstatement() {
     return false;

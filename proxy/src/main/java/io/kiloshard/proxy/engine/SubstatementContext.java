@@ -73,6 +73,11 @@ public final class SubstatementContext implements QueryContext {
   }
 
   @Override
+  public boolean mayChangeMaterializedViews() {
+    return session.mayChangeMaterializedViews();
+  }
+
+  @Override
   public boolean isInTransactionBlock() {
     return true;
   }

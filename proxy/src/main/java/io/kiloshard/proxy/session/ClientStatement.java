@@ -159,7 +159,7 @@ public final class ClientStatement {
   }
 
   private String formatSql(Session session) {
-    return SettingCalls.supplyValues(session, timeLiterals.getConvertedText());
+    return session.resolveNames(timeLiterals.getConvertedText());
   }
 
   /**
@@ -480,9 +480,8 @@ public final class ClientStatement {
           "current_setting with a connection parameter or a computed name is not supported in a schema definition",
           "Call the function in the INSERT or UPDATE statement.");
     }
-    SessionServices services = session.getServices();
     return text.isDdl()
-        ? completedFuture(services.ddlEngine().prepare(text.sql()))
+        ? completedFuture(session.getServices().ddlEngine().prepare(session.resolveNames(text)))
         : timeLiterals
             .updateText(session, plan, parameterTypes)
             .thenCompose(

@@ -22,6 +22,12 @@ final class CommandPlanner {
     return switch (command) {
       case Command.NoOperation(String commandTag) -> LocalQuery.planAction(commandTag, () -> {});
       case Command.DiscardAll _ -> LocalQuery.planAction(() -> discardAll(session));
+      case Command.DiscardTemporary _ ->
+          LocalQuery.planAction("DISCARD TEMP", session.getTemporaryRelations()::discardRelations);
+      case Command.CreateRelation create ->
+          RelationCommands.planCreate(session, create, parameterTypes);
+      case Command.MaterializedViewCommand view ->
+          MaterializedViewCommands.planCommand(session, view);
       case Command.SetConstraints(String sql) ->
           LocalQuery.planAction(
               () -> setConstraints(session, sql).thenApply(_ -> "SET CONSTRAINTS"));
@@ -58,6 +64,7 @@ final class CommandPlanner {
           SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
     session.getStatements().removeNamedStatements();
+    session.getTemporaryRelations().discardRelations();
     session.getTransactionalSettings().resetAll();
     return CompletableFuture.allOf(
             session.getTransactionalSettings().setValue("role", null, false),

@@ -498,7 +498,8 @@ public final class Portal {
       if (rowCount == rowLimit) {
         return SUSPENDED;
       }
-      return commandTag.startsWith("SELECT") ? "SELECT " + rowCount : commandTag;
+      boolean isQuery = commandTag.startsWith("SELECT") && statement.returnsRows();
+      return isQuery ? "SELECT " + rowCount : commandTag;
     }
 
     private static SqlException createClosedError() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TemporarySchemaNames;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardCall;
@@ -109,6 +110,10 @@ final class SearchPath {
         .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE))
         .thenApply(
             result ->
-                result.rows().decodeRows().stream().map(row -> new String(row[0], UTF_8)).toList());
+                result.rows().decodeRows().stream()
+                    .map(row -> new String(row[0], UTF_8))
+                    // Sessions share the result.
+                    .filter(schema -> !TemporarySchemaNames.isTemporary(schema))
+                    .toList());
   }
 }

@@ -43,6 +43,7 @@ public final class Session implements QueryContext {
   private final UserTypes userTypes = new UserTypes();
   private final KnownOids knownOids;
   private final CatalogConfirmations confirmations = new CatalogConfirmations();
+  private final TemporaryRelations temporaryRelations = new TemporaryRelations(this);
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
   private final ResultMemory.Account memoryAccount;
@@ -50,6 +51,7 @@ public final class Session implements QueryContext {
 
   private long fetchSize = ALL_ROWS;
   private boolean isFirstMessageOfTransaction;
+  private boolean isChangingMaterializedView;
 
   /** Zero until a statement of the current protocol message needs it. */
   private long statementStartMicros;
@@ -202,6 +204,7 @@ public final class Session implements QueryContext {
     memoryAccount.close();
     gateway.rollback();
     advisoryLocks.releaseAll();
+    temporaryRelations.close();
     services.shardClient().getLoadShedder().addSessions(-1);
   }
 
@@ -234,7 +237,8 @@ public final class Session implements QueryContext {
   @Override
   public SessionSettings getSettings() {
     SessionSettings shardSettings =
-        settings.getCurrentValues().getShardSettings(transaction.isReadOnly());
+        temporaryRelations.extendSettings(
+            settings.getCurrentValues().getShardSettings(transaction.isReadOnly()));
     return transaction.awaitsSafeSnapshot()
         ? shardSettings.withValues(Map.of(SettingPolicy.DEFAULT_DEFERRABLE, "on"))
         : shardSettings;
@@ -247,7 +251,22 @@ public final class Session implements QueryContext {
 
   @Override
   public List<String> getSearchPath() {
-    return searchPath.getSchemas();
+    return temporaryRelations.extendSearchPath(searchPath.getSchemas());
+  }
+
+  /** Returns the SQL of {@code text} with the values and names that only this session knows. */
+  String resolveNames(StatementText text) {
+    return temporaryRelations.resolveNames(SettingCalls.supplyValues(this, text));
+  }
+
+  @Override
+  public boolean mayChangeMaterializedViews() {
+    return isChangingMaterializedView
+        || "off".equals(getSettingValues().findValue("check_function_bodies"));
+  }
+
+  void setChangingMaterializedView(boolean isChanging) {
+    isChangingMaterializedView = isChanging;
   }
 
   boolean isSearchPathResolved() {
@@ -352,7 +371,8 @@ public final class Session implements QueryContext {
             _ ->
                 transaction.isReadOnly() && !gateway.listShardsWithDeferredEvents().isEmpty()
                     ? runStatement(gateway::fireDeferredEvents)
-                    : CompletableFuture.completedFuture(null));
+                    : CompletableFuture.completedFuture(null))
+        .thenCompose(_ -> temporaryRelations.prepareCommit());
   }
 
   /** A deferred trigger runs with the settings of its shard's last statement. */
@@ -406,6 +426,10 @@ public final class Session implements QueryContext {
 
   KnownOids getKnownOids() {
     return knownOids;
+  }
+
+  TemporaryRelations getTemporaryRelations() {
+    return temporaryRelations;
   }
 
   AdvisoryLocks getAdvisoryLocks() {

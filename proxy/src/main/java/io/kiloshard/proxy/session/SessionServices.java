@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.ddl.DdlEngine;
+import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -12,5 +13,6 @@ public record SessionServices(
     IdClient idClient,
     QueryEngine queryEngine,
     DdlEngine ddlEngine,
+    TemporarySchemaCleaner temporarySchemaCleaner,
     SettingResolver settingResolver,
     ResultMemory resultMemory) {}

@@ -3,12 +3,16 @@ package io.kiloshard.sql.command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that acts on the client's session, so that the proxy executes it itself. */
+/**
+ * A statement that acts on the client's session or consists of several, so that the proxy runs it.
+ */
 public sealed interface Command {
   /** A statement with no effect. The tag is empty for an empty query. */
   record NoOperation(String commandTag) implements Command {}
 
   record DiscardAll() implements Command {}
+
+  record DiscardTemporary() implements Command {}
 
   record SetConstraints(String sql) implements Command {}
 
@@ -66,4 +70,40 @@ public sealed interface Command {
 
   /** A null name means ALL. */
   record Close(@Nullable String name) implements CursorCommand {}
+
+  /** How long a relation exists. */
+  enum Lifetime {
+    PERMANENT,
+    SESSION,
+    TRANSACTION
+  }
+
+  /**
+   * Creates a temporary relation, or a table from a query.
+   *
+   * @param verb the words before the name, such as "CREATE TABLE"
+   * @param definition the text after the name, without ON COMMIT and a table's query
+   * @param hasData whether the table gets the rows of {@code query}
+   */
+  record CreateRelation(
+      String verb,
+      Lifetime lifetime,
+      boolean ifNotExists,
+      List<String> name,
+      String definition,
+      @Nullable String query,
+      boolean hasData)
+      implements Command {}
+
+  /** Commands that become several statements on a table and a view. */
+  sealed interface MaterializedViewCommand extends Command {}
+
+  record CreateMaterializedView(CreateRelation table) implements MaterializedViewCommand {}
+
+  record RefreshMaterializedView(List<String> name, boolean isConcurrent, boolean hasData)
+      implements MaterializedViewCommand {}
+
+  /** ALTER, DROP or COMMENT. {@code tableStatement} has the same effect on tables. */
+  record ChangeMaterializedViews(List<List<String>> names, String tableStatement, String commandTag)
+      implements MaterializedViewCommand {}
 }

@@ -6,6 +6,7 @@ import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes transaction, setting, prepared-statement and cursor commands. */
@@ -24,7 +25,11 @@ public final class CommandParser {
       return null;
     }
     var cursor = new TokenCursor(sql, tokens);
-    Command command = parseAfterKeyword(cursor.next().value(), cursor);
+    String keyword = cursor.next().value();
+    Command command =
+        keyword.equals("select") || keyword.equals("with")
+            ? RelationCommandParser.parseSelectInto(cursor, tokens)
+            : parseAfterKeyword(keyword, cursor);
     if (command != null) {
       cursor.expectEnd();
     }
@@ -66,6 +71,10 @@ public final class CommandParser {
       case "fetch", "move" -> CursorParser.parseFetch(cursor, keyword.equals("move"));
       case "close" -> new Command.Close(parseNameOrAll(cursor));
       case "discard" -> parseDiscard(cursor);
+      case "create" -> RelationCommandParser.parseCreate(cursor);
+      case "refresh" -> RelationCommandParser.parseRefresh(cursor);
+      case "alter", "drop", "comment" ->
+          RelationCommandParser.parseChange(keyword.toUpperCase(Locale.ROOT), cursor);
       case "unlisten" -> {
         cursor.next();
         yield new Command.NoOperation("UNLISTEN");
@@ -123,7 +132,7 @@ public final class CommandParser {
       return new Command.NoOperation("DISCARD SEQUENCES");
     }
     if (cursor.acceptAny("temp", "temporary")) {
-      return new Command.NoOperation("DISCARD TEMP");
+      return new Command.DiscardTemporary();
     }
     cursor.expectTokens("all");
     return new Command.DiscardAll();

@@ -24,6 +24,8 @@ public enum ChangeKind {
   COMMENT,
   GRANT,
   CREATE_VIEW,
+  /** CREATE or DROP of a schema without objects. */
+  EMPTY_SCHEMA,
   /** Any other CREATE without OR REPLACE, except that of an extension. */
   CREATE_OBJECT,
   ALTER_SEQUENCE,

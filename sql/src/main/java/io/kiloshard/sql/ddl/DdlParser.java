@@ -208,6 +208,10 @@ public final class DdlParser {
     if (command.equals("CREATE")) {
       return switch (objectType) {
         case "view" -> ChangeKind.CREATE_VIEW;
+        case "schema" ->
+            cursor.peek(2).kind() == TokenKind.END
+                ? ChangeKind.EMPTY_SCHEMA
+                : ChangeKind.CREATE_OBJECT;
         case "extension" -> ChangeKind.OTHER;
         default -> ChangeKind.CREATE_OBJECT;
       };
@@ -220,6 +224,10 @@ public final class DdlParser {
           command.equals("ALTER") ? ChangeKind.ALTER_SEQUENCE : ChangeKind.ALTER_OBJECT;
       case "view", "statistics", "function", "trigger" -> ChangeKind.ALTER_OBJECT;
       case "domain" -> ChangeKind.ALTER_DOMAIN;
+      case "schema" ->
+          command.equals("DROP") && !hasTokens("cascade")
+              ? ChangeKind.EMPTY_SCHEMA
+              : ChangeKind.OTHER;
       default -> ChangeKind.OTHER;
     };
   }
@@ -241,9 +249,13 @@ public final class DdlParser {
     var change = new SchemaChange(sql, kind, table, null, Set.of());
     while (!cursor.isAtEnd()) {
       if (cursor.isAt("as")) {
-        throw SqlException.unsupported(
-            "CREATE TABLE AS is not supported across shards",
-            "Create the table, then use INSERT ... SELECT.");
+        // Each shard would insert its own part of the result.
+        if (!hasTokens("with", "no", "data")) {
+          throw SqlException.unsupported(
+              "CREATE TABLE AS is not supported in a DO block",
+              "Run it as a statement of its own.");
+        }
+        break;
       }
       int clauseStart = cursor.peek().start();
       if (cursor.acceptTokens("with")) {

@@ -35,8 +35,8 @@ public final class StatementRules {
       }
       if (isCreate && token.is("pg_temp") && cursor.isAt(".")) {
         throw SqlException.unsupported(
-            "temporary objects are not supported, because sessions share backends",
-            "Use a permanent schema.");
+            "this temporary object is not supported, because sessions share backends",
+            "Use CREATE TEMPORARY TABLE, VIEW or SEQUENCE, or a permanent schema.");
       }
       if (isAlter && token.is("reset") && cursor.isAt("(")) {
         checkReset(cursor);

@@ -13,6 +13,7 @@ public sealed interface PlanNode
         AtomicNode,
         BindLiteralsNode,
         BindValueNode,
+        CheckRefreshNode,
         CheckTimeTextNode,
         CheckViewsNode,
         ChooseExchangeNode,

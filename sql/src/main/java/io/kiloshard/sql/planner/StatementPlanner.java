@@ -325,7 +325,14 @@ public final class StatementPlanner {
   private Supplier<Plan> matchPlainStatement(ParsedStatement statement) {
     Map<Integer, Integer> timeCasts = NowLiterals.findTimeCastParameters(statement.getTokens());
     Supplier<Plan> planning = matchTimeCalls(statement);
-    return () -> resolveTimeParameters(planning.get(), timeCasts);
+    if (context.getCatalog().views().isEmpty()) {
+      return () -> resolveTimeParameters(planning.get(), timeCasts);
+    }
+    Analysis analysis = statement.getAnalysis();
+    MaterializedViewUses.requirePopulated(analysis);
+    return () ->
+        MaterializedViewUses.guardWrites(
+            analysis, resolveTimeParameters(planning.get(), timeCasts));
   }
 
   private Supplier<Plan> matchTimeCalls(ParsedStatement statement) {

@@ -1,6 +1,7 @@
 package io.kiloshard.sql.rewrite;
 
 import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.TemporarySchemaNames;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.syntax.FromItem;
@@ -25,8 +26,13 @@ public final class InternalObjects {
   /** Names the added subqueries, and so marks a statement that has been rewritten. */
   private static final String MARKER = "kiloshard_hidden";
 
+  /** Includes the temporary schemas of other sessions. */
   private static final String SCHEMA_NAMES =
-      "('kiloshard', '" + GlobalUniqueKey.CLAIM_SCHEMA + "')";
+      """
+      (SELECT %1$s.nspname FROM pg_catalog.pg_namespace %1$s WHERE %1$s.nspname IN ('kiloshard', '%2$s') \
+      OR %1$s.nspname ~ '^%3$s' AND %1$s.nspname <> ALL (pg_catalog.current_schemas(false)))"""
+          .formatted(MARKER, GlobalUniqueKey.CLAIM_SCHEMA, TemporarySchemaNames.PREFIX);
+
   private static final String RELATION_PATTERN = "'^kiloshard_(index|build)_'";
   private static final String SCHEMA_OIDS =
       "(SELECT %1$s.oid FROM pg_catalog.pg_namespace %1$s WHERE %1$s.nspname IN %2$s)"

@@ -40,7 +40,7 @@ final class SelectParser {
       items = isAtEmptySelectList() ? List.of() : parseItems();
       if (cursor.isAt("into")) {
         throw SqlException.unsupported(
-            "SELECT INTO is not supported", "Use CREATE TABLE, then INSERT ... SELECT.");
+            "SELECT INTO is not supported in this position", "Use CREATE TABLE AS.");
       }
       from = parser.fromItems.parseClause("from");
     }

@@ -74,7 +74,7 @@ class DdlTest {
         "CREATE TABLE t (k int) WITH (reference = true)",
         "CREATE TABLE t (k int8) WITH (shard_key = 'k', parent = 'orders')",
         "CREATE TABLE t () INHERITS (plain)",
-        "CREATE MATERIALIZED VIEW v AS SELECT 1",
+        "CREATE UNLOGGED TABLE v AS SELECT 1",
         "DO 'BEGIN DELETE FROM orders; END'",
         "DO 'BEGIN CREATE SCHEMA s; DELETE FROM orders; EXCEPTION WHEN duplicate_schema THEN NULL; END'",
         "DO $$BEGIN CREATE TABLE s (a text DEFAULT set_config('a.b', 'c', false)); EXCEPTION WHEN duplicate_table THEN NULL; END$$",

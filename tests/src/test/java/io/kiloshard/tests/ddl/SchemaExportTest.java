@@ -11,15 +11,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kiloshard.core.catalog.SqlText;
-import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TransferLoad;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterAll;
@@ -82,13 +79,13 @@ class SchemaExportTest {
     String dump;
     try (var load = TransferLoad.start(cluster, new Properties())) {
       load.waitForProgress();
-      dump = runProgram("pg_dump", "", "--clean");
+      dump = cluster.runPostgresProgram("pg_dump", "", "--clean");
       assertThat(load.getErrors()).isEmpty();
     }
     List<List<String>> placement = queryRows(connection, PLACEMENT_QUERY);
     List<List<String>> content = queryRows(connection, CONTENT_QUERY);
 
-    runProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
+    cluster.runPostgresProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
 
     assertThat(queryRows(connection, PLACEMENT_QUERY)).isEqualTo(placement);
     assertThat(queryRows(connection, CONTENT_QUERY)).isEqualTo(content);
@@ -108,8 +105,8 @@ class SchemaExportTest {
         "INSERT INTO sharded_values VALUES (1), (2)",
         "INSERT INTO home_values VALUES (3)");
     try {
-      String dump = runProgram("pg_dump", "", "--clean", "--table=*_values");
-      runProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
+      String dump = cluster.runPostgresProgram("pg_dump", "", "--clean", "--table=*_values");
+      cluster.runPostgresProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
 
       assertThat(queryLong(connection, "DELETE FROM sharded_values WHERE id = 2 RETURNING doubled"))
           .isEqualTo(4);
@@ -217,12 +214,14 @@ class SchemaExportTest {
         "CREATE TABLE shop.sales (id bigserial PRIMARY KEY, buyer int NOT NULL, seller int NOT NULL) WITH (shard_key = 'buyer')",
         "CREATE INDEX by_seller ON shop.sales (seller, id) WITH (global = true)");
     try {
-      runProgram("pg_dump", "", "--format=custom", "--schema=shop", "--file=" + dumpFile);
+      cluster.runPostgresProgram(
+          "pg_dump", "", "--format=custom", "--schema=shop", "--file=" + dumpFile);
       executeSql(connection, "DROP SCHEMA shop CASCADE");
 
-      runProgram("pg_restore", "", "--jobs=2", dumpFile);
+      cluster.runPostgresProgram("pg_restore", "", "--jobs=2", dumpFile);
 
-      assertThat(runProgram("pg_dump", "", "--schema=shop")).containsPattern("by_seller.*global");
+      assertThat(cluster.runPostgresProgram("pg_dump", "", "--schema=shop"))
+          .containsPattern("by_seller.*global");
     } finally {
       executeSql(connection, "DROP SCHEMA IF EXISTS shop CASCADE");
     }
@@ -254,7 +253,7 @@ class SchemaExportTest {
         ALTER DEFAULT PRIVILEGES REVOKE SELECT ON SEQUENCES FROM kiloshard_read_only;
         ALTER DEFAULT PRIVILEGES REVOKE USAGE ON SEQUENCES FROM kiloshard_application
         """);
-    String dump = runProgram("pg_dump", "", "--clean");
+    String dump = cluster.runPostgresProgram("pg_dump", "", "--clean");
     String grantDefaultsSql =
         """
         ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO kiloshard_read_only;
@@ -262,7 +261,7 @@ class SchemaExportTest {
         """;
     executeSql(connection, grantDefaultsSql);
 
-    runProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
+    cluster.runPostgresProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
 
     assertThat(queryRows(connection, privilegesQuery))
         .containsExactly(List.of("f", "f", "t", "f", "f", "t"));
@@ -281,7 +280,7 @@ class SchemaExportTest {
   @Test
   void dumpWithoutPlacementRestoresOnOnePostgresql() throws Exception {
     String dump =
-        runProgram(
+        cluster.runPostgresProgram(
             "pg_dump",
             "",
             "--inserts",
@@ -332,12 +331,4 @@ class SchemaExportTest {
   }
 
   /** A later --dbname among the arguments replaces the cluster's URL. */
-  private static String runProgram(String name, String input, String... arguments)
-      throws IOException {
-    var command = new ArrayList<String>();
-    command.add(PostgresInstallation.findInstallation().getProgram(name).toString());
-    command.add("--dbname=" + cluster.getUrls().getFirst());
-    command.addAll(List.of(arguments));
-    return PostgresInstallation.runToCompletion(new ProcessBuilder(command), input);
-  }
 }

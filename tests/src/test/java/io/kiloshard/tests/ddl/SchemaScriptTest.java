@@ -9,7 +9,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SchemaScriptTest {
   @ParameterizedTest
   @ValueSource(
-      strings = {"sequences", "options", "partitions", "unique_keys", "routines", "equal-names"})
+      strings = {
+        "sequences",
+        "options",
+        "partitions",
+        "unique_keys",
+        "routines",
+        "equal-names",
+        "table-from-query",
+        "materialized-views",
+        "temporary-tables"
+      })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);
   }

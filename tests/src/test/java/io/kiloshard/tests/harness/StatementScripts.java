@@ -60,7 +60,7 @@ public final class StatementScripts {
   }
 
   private static String removePlacement(String sql) {
-    return sql.replaceAll("WITH \\((shard_key|reference|global).*\\)", "");
+    return sql.replaceAll("WITH \\((shard_key|reference|global)[^)]*\\)", "");
   }
 
   private static Object executeLine(Connection connection, String line)

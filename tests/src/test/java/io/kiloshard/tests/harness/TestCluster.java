@@ -13,6 +13,7 @@ import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
 import java.io.IOException;
@@ -151,6 +152,16 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Returns the output of {@code status --json}. */
+  /** Runs a client program such as pg_dump against the first proxy, and returns its output. */
+  public String runPostgresProgram(String name, String input, String... arguments)
+      throws IOException {
+    var command = new ArrayList<String>();
+    command.add(PostgresInstallation.findInstallation().getProgram(name).toString());
+    command.add("--dbname=" + getUrls().getFirst());
+    command.addAll(List.of(arguments));
+    return PostgresInstallation.runToCompletion(new ProcessBuilder(command), input);
+  }
+
   public JsonNode getStatus() {
     return Json.decode(
         runCommand("status", "--json").getBytes(StandardCharsets.UTF_8), JsonNode.class);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.MaterializedViews;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -102,6 +103,11 @@ public final class CopyEngine {
       throw SqlException.unsupported(
           "COPY of the internal table " + table.name() + " is not supported",
           "Copy the indexed table.");
+    }
+    if (copy.isInput()
+        && MaterializedViews.isMaterialized(catalog, table.name())
+        && !context.mayChangeMaterializedViews()) {
+      throw MaterializedViews.createChangeError(table.name());
     }
     CopyOptions options = copy.options();
     for (String columnName :
