@@ -72,7 +72,9 @@ class BatchJobTest {
 
       cluster.killNode("proxy-1");
 
-      waitUntil("the temporary objects are dropped", () -> cluster.queryShards("SELECT FROM pg_class WHERE relname = 'orphaned'").isEmpty());
+      waitUntil(
+          "the temporary objects are dropped",
+          () -> cluster.queryShards("SELECT FROM pg_class WHERE relname = 'orphaned'").isEmpty());
       assertThat(queryLong(survivor, "TABLE kept")).isEqualTo(1);
     }
     waitUntilNoTemporarySchema();
@@ -166,7 +168,9 @@ class BatchJobTest {
   }
 
   private static void waitUntilNoTemporarySchema() throws Exception {
-    waitUntil("the temporary objects are dropped", () ->
+    waitUntil(
+        "the temporary objects are dropped",
+        () ->
             cluster
                 .queryShards("SELECT FROM pg_namespace WHERE nspname ~ '^kiloshard_temporary'")
                 .isEmpty());
