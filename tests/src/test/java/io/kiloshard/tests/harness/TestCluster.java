@@ -151,7 +151,6 @@ public final class TestCluster implements AutoCloseable {
     return result.output();
   }
 
-  /** Returns the output of {@code status --json}. */
   /** Runs a client program such as pg_dump against the first proxy, and returns its output. */
   public String runPostgresProgram(String name, String input, String... arguments)
       throws IOException {
@@ -162,6 +161,7 @@ public final class TestCluster implements AutoCloseable {
     return PostgresInstallation.runToCompletion(new ProcessBuilder(command), input);
   }
 
+  /** Returns the output of {@code status --json}. */
   public JsonNode getStatus() {
     return Json.decode(
         runCommand("status", "--json").getBytes(StandardCharsets.UTF_8), JsonNode.class);
