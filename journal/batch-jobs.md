@@ -41,3 +41,11 @@ The two are linked by name. A CHECK constraint that names the view would link th
 
 REFRESH uses DELETE under an EXCLUSIVE lock. TRUNCATE is a schema change, so a refresh each minute would hold the catalog and restart the view's moves. PostgreSQL's CONCURRENTLY writes only the rows that differ.
 That would need a join of the old and new results across shards, and was not built.
+
+## Other refusals
+
+| Form | Decision |
+|---|---|
+| A write to a view | The target becomes the view's relation under the view's name, with its condition added. A statement that uses a name which differs between the two is refused, because the binder does not know a view's columns. Each execution also has a shard EXPLAIN the original, which applies PostgreSQL's rules for privileges and updatable views at the cost of one round trip |
+| CALL | Parsed as the SELECT of a function, so the analysis of function bodies routes it |
+| `currval`, `lastval` | Still refused. An INSERT into an unsharded table calls `nextval` on a shared backend, inside a batch. The session would learn the value only from one more statement after every such INSERT, which clients that never call `currval` would pay for |

@@ -11,7 +11,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
   SELECT p.oid::int8, proname AS name, lanname = 'plpgsql' AS is_plpgsql,
          prorettype = 'pg_catalog.trigger'::regtype AS is_trigger, proretset AS returns_set,
          (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = pronamespace) AS schema,
-         prokind = 'a' AS is_aggregate, provolatile <> 'v' AS is_declared_stable, provolatile = 'i' AS is_declared_immutable,
+         prokind = 'a' AS is_aggregate, prokind = 'p' AS is_procedure, provolatile <> 'v' AS is_declared_stable, provolatile = 'i' AS is_declared_immutable,
          EXISTS (SELECT FROM pg_catalog.pg_type
                   WHERE oid = proargtypes[0] AND typtype IN ('c', 'd', 'p')) AS accepts_row,
          -- An aggregate is analyzed as a query that calls its support functions.
@@ -218,6 +218,10 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                                     'expression', kiloshard.format_expression(conbin, c.oid))
              FROM pg_catalog.pg_constraint WHERE conrelid = c.oid AND contype = 'c') AS checks,
          ARRAY(
+           SELECT unnest(CASE WHEN confupdtype IN ('n', 'd') THEN conkey ELSE coalesce(confdelsetcols, conkey) END)
+             FROM pg_catalog.pg_constraint
+            WHERE conrelid = c.oid AND (confupdtype IN ('n', 'd') OR confdeltype IN ('n', 'd'))) AS assigned_numbers,
+         ARRAY(
            SELECT refobjsubid FROM pg_catalog.pg_depend
             WHERE refclassid = c.tableoid AND refobjid = c.oid
               AND CASE classid
@@ -236,6 +240,8 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                            SELECT json_build_object(
                                     'name', json_build_object('schema', nspname, 'name', relname),
                                     'query', kiloshard.format_view(c.oid),
+                                    'accepts_writes', coalesce(reloptions::text, '') !~ 'check_option'
+                                      AND NOT EXISTS (SELECT FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid),
                                     -- The operators that the view uses more often than its text qualifies them.
                                     'operator_schemas', ARRAY(
                                       SELECT s.nspname FROM pg_catalog.pg_rewrite r

@@ -19,7 +19,7 @@ final class OptionRules {
             "Remove the option. A view's reader also needs the privileges on its tables."));
   }
 
-  /** Nothing writes through a view, so its trigger would never fire. */
+  /** A write to a view goes to its table, so its trigger would never fire. */
   static RowCheck createViewTriggerCheck() {
     return new RowCheck(
         "SELECT EXISTS (SELECT FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_class c ON c.oid = tgrelid WHERE relkind = 'v')",

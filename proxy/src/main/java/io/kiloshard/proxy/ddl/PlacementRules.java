@@ -60,7 +60,7 @@ final class PlacementRules {
       relation.exclusionKeys().forEach(key -> checkExclusionKey(table, key));
     }
     for (ForeignKey key : relation.foreignKeys()) {
-      checkForeignKey(table, key, catalog.findTable(key.target()).orElseThrow());
+      checkForeignKey(table, relation, key, catalog.findTable(key.target()).orElseThrow());
     }
   }
 
@@ -136,7 +136,7 @@ final class PlacementRules {
     }
   }
 
-  private static void checkForeignKey(Table table, ForeignKey key, Table target) {
+  private static void checkForeignKey(Table table, Relation relation, ForeignKey key, Table target) {
     if (key.assignsDefaults()
         && table.columns().stream()
             .filter(column -> key.columns().contains(column.name()))
@@ -151,14 +151,14 @@ final class PlacementRules {
     for (int index = 0; index < key.columns().size(); index++) {
       // A cascade from a column that decides its own row's bucket never fires, as it cannot change.
       boolean assigned =
-          key.assignsColumns()
+          key.assignsColumns() && relation.assignedNumbers().contains(relation.findAttribute(key.columns().get(index)).orElseThrow().number())
               || key.cascadesUpdates()
                   && !ForeignKeyLocality.decidesBucket(target, key.targetColumns().get(index));
       if (assigned && ForeignKeyLocality.decidesBucket(table, key.columns().get(index))) {
         throw createError(
             table,
             "an action of foreign key \"" + key.name() + "\" that changes the shard key",
-            "Use NO ACTION, RESTRICT or ON DELETE CASCADE.");
+            "Use NO ACTION, RESTRICT, ON DELETE CASCADE, or ON DELETE SET NULL with a list of the other columns.");
       }
     }
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsupportedFeature why the relation cannot be distributed or moved, if so
  * @param rootOid the top-level table of a partition, or 0
  * @param replicaIdentity as in {@code pg_class.relreplident}
+ * @param assignedNumbers the columns that SET NULL or SET DEFAULT of a foreign key assigns
  * @param constrainedNumbers the columns in a unique, exclusion or foreign key or a generated column
  */
 record Relation(
@@ -38,6 +39,7 @@ record Relation(
     List<ForeignKey> foreignKeys,
     List<Trigger> triggers,
     List<Check> checks,
+    List<Integer> assignedNumbers,
     List<Integer> constrainedNumbers) {
   /** A CHECK constraint, with the {@code numbers} of the columns that it reads. */
   record Check(String name, String expression, List<Integer> numbers) {}

@@ -46,7 +46,7 @@ record CheckViewsOperator(CheckViewsNode node, ViewPrivileges privileges, Operat
     return Futures.mapConcurrently(node.views(), view -> privileges.canExpandView(context, view))
         .thenCompose(
             verdicts ->
-                !verdicts.contains(false) && !node.locksRows()
+                !verdicts.contains(false) && !node.locksOrWritesRows()
                     ? completedFuture(true)
                     : context
                         .getDetachedGateway()

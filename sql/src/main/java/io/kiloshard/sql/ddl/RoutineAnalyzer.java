@@ -181,7 +181,8 @@ public final class RoutineAnalyzer {
                 definition,
                 body,
                 List.of(new RoutineStatements.KeyVariable(spellings, Set.of(kind))),
-                new Routine.Key(index, kind.name()),
+                // CALL also has an argument for each OUT parameter.
+                new Routine.Key(definition.isProcedure() ? definition.argumentPositions().get(index) - 1 : index, kind.name()),
                 excludedSchemas);
         if (keyed.scope() == Scope.BUCKET) {
           return keyed;

@@ -22,6 +22,7 @@ public record RoutineDefinition(
     boolean isDeclaredImmutable,
     boolean returnsSet,
     boolean isAggregate,
+    boolean isProcedure,
     boolean acceptsRow,
     String source,
     String signature,

@@ -12,7 +12,7 @@ import java.util.Set;
  *     rules
  */
 public record CheckViewsNode(
-    Set<TableName> views, ShardStatement explainOriginal, boolean locksRows, PlanNode input)
+    Set<TableName> views, ShardStatement explainOriginal, boolean locksOrWritesRows, PlanNode input)
     implements PlanNode {
   /**
    * Reports that the expansion lacks a privilege that PostgreSQL would take from the view's owner.

@@ -232,7 +232,7 @@ public final class StatementPlanner {
         new CheckViewsNode(
             expansion.views(),
             explain,
-            !statement.getAnalysis().lockingBlocks().isEmpty(),
+            !statement.getAnalysis().lockingBlocks().isEmpty() || ViewExpander.writesView(statement.getAnalysis()),
             plan.root()));
   }
 

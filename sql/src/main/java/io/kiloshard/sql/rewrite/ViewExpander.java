@@ -55,10 +55,19 @@ public final class ViewExpander {
     return expansion;
   }
 
-  /** Returns a statement that reads the same tables as {@code original}. */
+  /** Returns a statement that reads the same tables as {@code original}, which writes no view. */
   public static Expansion expandForAnalysis(
       Analysis original, Catalog catalog, List<String> searchPath) {
+    if (writesView(original)) {
+      throw SqlException.unsupported(
+          "writing to a view is not supported in this position", "Write to its tables.");
+    }
     return expandLevels(original, catalog, searchPath, Set.of());
+  }
+
+  public static boolean writesView(Analysis analysis) {
+    return analysis.writes().stream()
+        .anyMatch(write -> write.getSources().getFirst().getView() != null);
   }
 
   private static Expansion expandLevels(
@@ -97,16 +106,17 @@ public final class ViewExpander {
    * none.
    */
   private static @Nullable String expandLevel(Analysis analysis, Map<Subquery, TableName> views) {
-    for (Block write : analysis.writes()) {
-      View target = write.getSources().getFirst().getView();
-      if (target != null) {
-        throw SqlException.unsupported(
-            "writing to view " + target.name() + " is not supported", "Write to its tables.");
-      }
-    }
     var splicer = new Splicer(analysis.sql());
     // A WITH entry is bound once for each reference to it.
     var expandedSpans = new HashSet<Span>();
+    for (Block write : analysis.writes()) {
+      Source target = write.getSources().getFirst();
+      View view = target.getView();
+      if (view != null && expandedSpans.add(target.getItem().span())) {
+        views.put(new Subquery(target.getItem().getVisibleName(), view.name().toSql()), view.name());
+        new ViewTarget(analysis, write, view).replaceTarget(splicer);
+      }
+    }
     for (Source source : analysis.root().getSubtreeSources()) {
       View view = source.getView();
       if (view != null && expandedSpans.add(source.getItem().span())) {

@@ -29,7 +29,7 @@ public record ExplainCommand(boolean analyzes, String statement) {
       } while (cursor.acceptTokens(","));
       cursor.expectTokens(")");
     }
-    if (cursor.isAtEnd() || cursor.isAtAny("explain", "copy")) {
+    if (cursor.isAtEnd() || cursor.isAtAny("explain", "copy", "call")) {
       throw cursor.createSyntaxError();
     }
     return new ExplainCommand(analyzes, sql.substring(cursor.peek().start()));

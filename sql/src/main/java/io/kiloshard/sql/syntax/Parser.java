@@ -52,7 +52,7 @@ public final class Parser {
   /** Throws 42601 for a statement that it cannot parse, and 54001 past {@link #MAX_DEPTH}. */
   public static Statement parseStatement(String sql, List<Token> tokens) {
     var parser = new Parser(sql, tokens);
-    Statement statement = parser.statements.parseStatement();
+    Statement statement = parser.statements.parseOutermostStatement();
     parser.cursor.expectEnd();
     return statement;
   }
@@ -72,7 +72,7 @@ public final class Parser {
     var parser = new Parser(sql, tokens);
     if (new MergeParser(parser, parser.cursor).parseMerge() == null) {
       parser = new Parser(sql, tokens);
-      parser.statements.parseStatement();
+      parser.statements.parseOutermostStatement();
     }
     return parser.membershipTests;
   }

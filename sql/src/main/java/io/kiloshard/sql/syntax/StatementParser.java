@@ -1,12 +1,13 @@
 package io.kiloshard.sql.syntax;
 
+import java.util.Map;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.syntax.FromItem.TableReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Parses WITH, INSERT, UPDATE and DELETE. */
+/** Parses WITH, INSERT, UPDATE, DELETE and CALL. */
 final class StatementParser {
   private final Parser parser;
   private final TokenCursor cursor;
@@ -14,6 +15,19 @@ final class StatementParser {
   StatementParser(Parser parser) {
     this.parser = parser;
     this.cursor = parser.cursor;
+  }
+
+  /** A CALL is routed as the SELECT of a function with the same name and arguments. */
+  Statement parseOutermostStatement() {
+    int start = parser.getOffset();
+    if (!cursor.acceptTokens("call")) {
+      return parseStatement();
+    }
+    Expression call = parser.expressions.parseExpression();
+    Span span = parser.getSpanFrom(start);
+    var select =
+        new QueryBody.Select(span, false, List.of(), List.of(new SelectItem(call.span(), call, null)), List.of(), null, span.end(), List.of(), null, false, null, Map.of(), null);
+    return new Query(span, List.of(), select, List.of(), null, null, false, null);
   }
 
   Statement parseStatement() {

@@ -329,6 +329,4 @@ class SchemaExportTest {
     assertThat(queryLong(connection, "SELECT count(*) FROM order_log WHERE buyer > 100"))
         .isEqualTo(60);
   }
-
-  /** A later --dbname among the arguments replaces the cluster's URL. */
 }

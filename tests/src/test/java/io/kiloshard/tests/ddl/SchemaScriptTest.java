@@ -15,7 +15,7 @@ class SchemaScriptTest {
         "partitions",
         "unique_keys",
         "routines",
-        "equal-names",
+        "equal-names", "procedures", "assigned-columns",
         "table-from-query",
         "materialized-views",
         "temporary-tables"

@@ -24,6 +24,7 @@ class QueryScriptTest {
         "removed-parents",
         "returning-order",
         "view-rows",
+        "view-writes",
         "functions-after-writes",
         "composite-values",
         "skipped-values",

@@ -123,7 +123,7 @@ class ViewsAndWritableWithTest {
         "SELECT * FROM totals TABLESAMPLE system (1)",
         "SELECT pg_typeof(t) FROM totals t",
         "WITH pg_class AS (SELECT 1) TABLE totals",
-        "CREATE VIEW names AS SELECT name FROM users; DELETE FROM names"
+        "CREATE VIEW names AS SELECT name FROM users WHERE id > 0 WITH CHECK OPTION; DELETE FROM names"
       })
   void refusesWhatWouldSeeItsOwnChangesOrWriteThroughAView(String sql) {
     Sql.assertSqlState("0A000", schema.getClusterConnection(), sql);
