@@ -56,6 +56,8 @@ public enum Setting {
   FAILOVER_TIMEOUT_MILLIS(750, 500, 600_000),
   /** The share of busy sessions above which a statement fails instead of waiting for a failover. */
   FAILOVER_WAIT_PERCENT(50, 0, 100),
+  /** Whether shards leave the primaries and standbys on machines that stay slow. */
+  LEAVE_SLOW_MACHINES(true),
 
   // Agents
 
@@ -73,11 +75,6 @@ public enum Setting {
   PIN_BUSY_EVENT_LOOPS(true),
   /** How long an event loop with one client polls after a request instead of sleeping. */
   BUSY_POLL_MICROS(2_000, 0, 100_000),
-  /**
-   * Whether read-only statements on several shards read at a timestamp, which holds no commit. It
-   * is off until the fault tests have passed with it. See journal/constructed-snapshots.md.
-   */
-  TIMESTAMP_READS(false),
   /** Whether batched statements are planned with the page costs of cached data. */
   BATCH_CACHED_PAGE_COSTS(true),
   /** Longest time that an agent on a busy host lets statements accumulate into one batch. */
