@@ -11,7 +11,8 @@ import java.util.Objects;
  *     IS DISTINCT FROM cannot name the schema of their operator
  * @param acceptsWrites whether it is known to have neither a CHECK OPTION nor a column default
  */
-public record View(TableName name, String query, List<String> operatorSchemas, boolean acceptsWrites) {
+public record View(
+    TableName name, String query, List<String> operatorSchemas, boolean acceptsWrites) {
   /** A catalog that an earlier release has stored lacks the list. */
   public View {
     operatorSchemas = Objects.requireNonNullElse(operatorSchemas, List.of());

@@ -136,7 +136,8 @@ final class PlacementRules {
     }
   }
 
-  private static void checkForeignKey(Table table, Relation relation, ForeignKey key, Table target) {
+  private static void checkForeignKey(
+      Table table, Relation relation, ForeignKey key, Table target) {
     if (key.assignsDefaults()
         && table.columns().stream()
             .filter(column -> key.columns().contains(column.name()))
@@ -151,7 +152,11 @@ final class PlacementRules {
     for (int index = 0; index < key.columns().size(); index++) {
       // A cascade from a column that decides its own row's bucket never fires, as it cannot change.
       boolean assigned =
-          key.assignsColumns() && relation.assignedNumbers().contains(relation.findAttribute(key.columns().get(index)).orElseThrow().number())
+          key.assignsColumns()
+                  && relation
+                      .assignedNumbers()
+                      .contains(
+                          relation.findAttribute(key.columns().get(index)).orElseThrow().number())
               || key.cascadesUpdates()
                   && !ForeignKeyLocality.decidesBucket(target, key.targetColumns().get(index));
       if (assigned && ForeignKeyLocality.decidesBucket(table, key.columns().get(index))) {

@@ -182,7 +182,11 @@ public final class RoutineAnalyzer {
                 body,
                 List.of(new RoutineStatements.KeyVariable(spellings, Set.of(kind))),
                 // CALL also has an argument for each OUT parameter.
-                new Routine.Key(definition.isProcedure() ? definition.argumentPositions().get(index) - 1 : index, kind.name()),
+                new Routine.Key(
+                    definition.isProcedure()
+                        ? definition.argumentPositions().get(index) - 1
+                        : index,
+                    kind.name()),
                 excludedSchemas);
         if (keyed.scope() == Scope.BUCKET) {
           return keyed;

@@ -232,7 +232,8 @@ public final class StatementPlanner {
         new CheckViewsNode(
             expansion.views(),
             explain,
-            !statement.getAnalysis().lockingBlocks().isEmpty() || ViewExpander.writesView(statement.getAnalysis()),
+            !statement.getAnalysis().lockingBlocks().isEmpty()
+                || ViewExpander.writesView(statement.getAnalysis()),
             plan.root()));
   }
 

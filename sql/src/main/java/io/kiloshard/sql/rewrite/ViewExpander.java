@@ -113,7 +113,8 @@ public final class ViewExpander {
       Source target = write.getSources().getFirst();
       View view = target.getView();
       if (view != null && expandedSpans.add(target.getItem().span())) {
-        views.put(new Subquery(target.getItem().getVisibleName(), view.name().toSql()), view.name());
+        views.put(
+            new Subquery(target.getItem().getVisibleName(), view.name().toSql()), view.name());
         new ViewTarget(analysis, write, view).replaceTarget(splicer);
       }
     }

@@ -144,7 +144,8 @@ final class ViewTarget {
                     : values.getOutputs().size())
             .toList();
     names.forEach(this::checkName);
-    splicer.insertText(insert.columnsSpan().start(), ' ' + SqlText.formatColumnList(names.stream()));
+    splicer.insertText(
+        insert.columnsSpan().start(), ' ' + SqlText.formatColumnList(names.stream()));
   }
 
   private boolean includesTarget(Expression.Star star) {
@@ -193,7 +194,8 @@ final class ViewTarget {
         cursor.setIndex(cursor.getIndex() + 2);
         continue;
       }
-      boolean isColumn = cursor.isAt(".") && query.getOutputNames().contains(cursor.peek(1).value());
+      boolean isColumn =
+          cursor.isAt(".") && query.getOutputNames().contains(cursor.peek(1).value());
       if (namesTarget && !isColumn && !query.getOutputNames().contains(token.value())) {
         throw createRefusal("is also used as a whole row or in a subquery");
       }

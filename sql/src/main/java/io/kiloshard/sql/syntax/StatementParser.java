@@ -1,10 +1,10 @@
 package io.kiloshard.sql.syntax;
 
-import java.util.Map;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.syntax.FromItem.TableReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses WITH, INSERT, UPDATE, DELETE and CALL. */
@@ -26,7 +26,20 @@ final class StatementParser {
     Expression call = parser.expressions.parseExpression();
     Span span = parser.getSpanFrom(start);
     var select =
-        new QueryBody.Select(span, false, List.of(), List.of(new SelectItem(call.span(), call, null)), List.of(), null, span.end(), List.of(), null, false, null, Map.of(), null);
+        new QueryBody.Select(
+            span,
+            false,
+            List.of(),
+            List.of(new SelectItem(call.span(), call, null)),
+            List.of(),
+            null,
+            span.end(),
+            List.of(),
+            null,
+            false,
+            null,
+            Map.of(),
+            null);
     return new Query(span, List.of(), select, List.of(), null, null, false, null);
   }
 

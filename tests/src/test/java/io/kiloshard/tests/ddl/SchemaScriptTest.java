@@ -15,7 +15,9 @@ class SchemaScriptTest {
         "partitions",
         "unique_keys",
         "routines",
-        "equal-names", "procedures", "assigned-columns",
+        "equal-names",
+        "procedures",
+        "assigned-columns",
         "table-from-query",
         "materialized-views",
         "temporary-tables"

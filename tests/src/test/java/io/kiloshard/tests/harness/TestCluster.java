@@ -151,7 +151,10 @@ public final class TestCluster implements AutoCloseable {
     return result.output();
   }
 
-  /** Runs a client program such as pg_dump against the first proxy, or a later --dbname, and returns its output. */
+  /**
+   * Runs a client program such as pg_dump against the first proxy, or a later --dbname, and returns
+   * its output.
+   */
   public String runPostgresProgram(String name, String input, String... arguments)
       throws IOException {
     var command = new ArrayList<String>();
