@@ -1,5 +1,6 @@
 package io.kiloshard.tests.isolation;
 
+import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.isolation.BalanceQueries.assertZeroTotal;
@@ -52,6 +53,41 @@ class TimestampReadTest {
       bank.runBeside(
           bank::transferBetweenAccounts, 30, connection -> assertZeroTotal(connection, script));
     } while (countCuts(cluster) > cutCount || countSnapshotReads() == snapshotCount);
+  }
+
+  @Test
+  void queryOfOnePartitionSeesWholeTransfers() throws Exception {
+    try (Connection connection = bank.openConnection(0)) {
+      executeSql(connection, "CREATE INDEX ON accounts (visits, id)");
+    }
+    bank.runBeside(
+        connection -> {
+          bank.transferBetweenAccounts(connection);
+          // The partition is then often quiet when a query arrives.
+          Thread.sleep(20);
+        },
+        500,
+        connection ->
+            assertZeroTotal(connection, "SELECT sum(balance) FROM accounts WHERE visits = 0"));
+  }
+
+  /** Its second step starts after the shards' history of the timestamp has ended. */
+  @Test
+  void slowQueryOfSeveralStepsTakesNoCut() throws Exception {
+    String sql =
+        "SELECT sum(balance) FROM accounts WHERE id > (SELECT -count(pg_sleep(CASE id WHEN %d THEN 3.5 ELSE 0 END)) FROM savings)"
+            .formatted(bank.getKey(0));
+    bank.runBeside(
+        bank::transferBetweenAccounts,
+        1,
+        connection ->
+            waitUntil(
+                "an execution takes no cut",
+                () -> {
+                  double cutCount = countCuts(cluster);
+                  assertZeroTotal(connection, sql);
+                  return countCuts(cluster) == cutCount;
+                }));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.kiloshard.tests.recovery;
 
 import static io.kiloshard.core.testing.Polling.waitUntil;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClusterClock;
@@ -62,6 +63,10 @@ final class TimestampReader implements AutoCloseable {
     return latest[0];
   }
 
+  Catalog getCatalog() {
+    return client.getView().getCatalog();
+  }
+
   BucketSet getBuckets(int shardId) {
     return client.getView().getRoutingTable().getBuckets(shardId);
   }
@@ -71,6 +76,11 @@ final class TimestampReader implements AutoCloseable {
    */
   Optional<List<List<String>>> readRows(
       int shardId, BucketSet buckets, String table, String sql, long timestamp) {
+    return readRows(shardId, buckets, table, sql, ReadScope.ofTimestamp(timestamp));
+  }
+
+  Optional<List<List<String>>> readRows(
+      int shardId, BucketSet buckets, String table, String sql, ReadScope scope) {
     var effects = new Effects(List.of(new TableName("public", table)), List.of(), Set.of());
     var request =
         new Execute(
@@ -84,7 +94,7 @@ final class TimestampReader implements AutoCloseable {
             0,
             1000,
             0,
-            ReadScope.ofTimestamp(timestamp),
+            scope,
             0,
             false);
     ShardReply reply =
