@@ -447,7 +447,10 @@ public final class Transaction extends TransactionPart implements Admission.Owne
                 && participation.cutId() != 0
                 && reply instanceof Completed
                 && backend.getPid() != 0) {
-              shard.isolation().recordImport(participation.cutId());
+              shard
+                  .isolation()
+                  .getCuts()
+                  .recordImport(participation.cutId(), shard::hasMaintenance);
             }
             if (reply instanceof Completed batch
                 && batch.portalId() != 0
@@ -526,13 +529,12 @@ public final class Transaction extends TransactionPart implements Admission.Owne
                             () -> handler.accept(reply, shard.barrier().isStale(statement)))));
   }
 
-  /** No read below the timestamp of a catalog change can be served after it. */
   private CompletableFuture<ShardReply> publishCommit(
       long timestamp, Supplier<CompletableFuture<ShardReply>> commit) {
     if (!changesCatalog) {
       return commit.get();
     }
-    shard.isolation().getClock().raiseHorizon(timestamp);
+    shard.recordCatalogCommit(timestamp);
     return shard.barrier().commitCatalogChange(changesSchema, commit);
   }
 

@@ -13,6 +13,7 @@ import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
 import java.io.IOException;
@@ -148,6 +149,19 @@ public final class TestCluster implements AutoCloseable {
     CommandResult result = tryCommand(arguments);
     assertThat(result.exitCode()).as("%s: %s", List.of(arguments), result.errorOutput()).isZero();
     return result.output();
+  }
+
+  /**
+   * Runs a client program such as pg_dump against the first proxy, or a later --dbname, and returns
+   * its output.
+   */
+  public String runPostgresProgram(String name, String input, String... arguments)
+      throws IOException {
+    var command = new ArrayList<String>();
+    command.add(PostgresInstallation.findInstallation().getProgram(name).toString());
+    command.add("--dbname=" + getUrls().getFirst());
+    command.addAll(List.of(arguments));
+    return PostgresInstallation.runToCompletion(new ProcessBuilder(command), input);
   }
 
   /** Returns the output of {@code status --json}. */

@@ -91,7 +91,8 @@ final class ClusterSimulation {
     faults = Stream.of(Fault.values()).filter(_ -> random.nextBoolean()).toList();
     hasTimeSource = random.nextInt(4) > 0;
     passesAllSelfTests = random.nextBoolean();
-    config = createConfig();
+    // The smallest pool has the fewest holders and the shortest snapshot files.
+    config = createConfig(/* maxConnections= */ seed % 3 == 2 ? 20 : 100);
     routing = config.createInitialRoutingTable();
     var buckets = new ArrayList<Integer>();
     for (var shard : routing.shards()) {
@@ -135,7 +136,7 @@ final class ClusterSimulation {
         () -> sampleClock(loop, clock, counter), CLOCK_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private static ClusterConfig createConfig() {
+  private static ClusterConfig createConfig(int maxConnections) {
     int shardCount = TestCatalog.CATALOG.shardIds().size();
     LocalTopology topology = LocalTopology.create(/* firstPort= */ 1000, PROXY_COUNT, shardCount);
     for (int index = 0; index < shardCount; index++) {
@@ -145,7 +146,14 @@ final class ClusterSimulation {
     return topology
         .createConfig(Path.of("simulation"))
         .withOverrides(
-            Map.of(Setting.PIN_BUSY_EVENT_LOOPS, "false", Setting.BUSY_POLL_MICROS, "0"), Map.of());
+            Map.of(
+                Setting.PIN_BUSY_EVENT_LOOPS,
+                "false",
+                Setting.BUSY_POLL_MICROS,
+                "0",
+                Setting.SHARD_MAX_CONNECTIONS,
+                Integer.toString(maxConnections)),
+            Map.of());
   }
 
   private void runSchedule() {
@@ -174,6 +182,10 @@ final class ClusterSimulation {
     for (Counter counter : meters.find("kiloshard.agent.timestamp.reads").counters()) {
       countsByEvent.merge(
           "timestamp " + counter.getId().getTag("outcome"), (int) counter.count(), Integer::sum);
+    }
+    for (Counter counter : meters.find("kiloshard.agent.snapshot.retentions").counters()) {
+      countsByEvent.merge(
+          "retention " + counter.getId().getTag("outcome"), (int) counter.count(), Integer::sum);
     }
     // This ends the threads of the control calls that are still waiting.
     proxies.forEach(proxy -> proxy.loop().crash());
