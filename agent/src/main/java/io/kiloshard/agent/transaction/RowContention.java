@@ -83,9 +83,14 @@ final class RowContention {
     return rows.stream().anyMatch(row -> statistics.hasSeveralUsers(row.key));
   }
 
-  /** Tests whether a waiting transaction could probably continue before this one's flush. */
+  /**
+   * Tests whether a waiting transaction could probably continue before this one's flush. That costs
+   * an exchange, which only a row with a queue repays.
+   */
   boolean hasProvisionalSuccessor() {
-    return rows.stream().anyMatch(row -> row.isProvisional && statistics.hasSeveralUsers(row.key));
+    return rows.stream()
+        .anyMatch(
+            row -> row.hasPredecessor && row.isProvisional && statistics.hasSeveralUsers(row.key));
   }
 
   /** Must be called when the transaction has released its locks. */

@@ -104,7 +104,7 @@ final class RowStatistics {
 
   private static HotRows.Entry describeRow(Catalog catalog, RowKey row, Waits waits) {
     return new HotRows.Entry(
-        row.table().toSql(),
+        row.table().schema() + "." + row.table().name(),
         formatKey(catalog, row),
         waits.count * 1e9 / TIME_CONSTANT_NANOS,
         waits.nanos / TIME_CONSTANT_NANOS,

@@ -14,6 +14,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
@@ -23,9 +24,11 @@ import io.kiloshard.core.testing.Polling;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +90,34 @@ class AsynchronousCommitTest extends AgentFixture {
     agent.waitForEpochAfter(epoch);
     assertThat(proxy.runStep(pending.successor(), Step.COMMIT))
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void rowWithRecentWaitsAsksToDecideEvenWithoutAWaiter() throws InterruptedException {
+    proxy.runWrite("INSERT INTO items VALUES (1)");
+    assertThat(incrementAlone()).doesNotContain(CommitHint.CONTENDED);
+    Participation holder = createTransaction();
+    proxy.sendCall(holder, INCREMENT).join();
+    var replies = new LinkedHashMap<Participation, CompletableFuture<ShardReply>>();
+    Stream.generate(() -> createTransaction())
+        .limit(8)
+        .forEach(waiter -> replies.put(waiter, proxy.sendCall(waiter, INCREMENT)));
+    Thread.sleep(100);
+    proxy.runStep(holder, Step.COMMIT);
+    replies.forEach(
+        (waiter, reply) -> {
+          reply.join();
+          proxy.runStep(waiter, Step.COMMIT);
+        });
+
+    assertThat(incrementAlone()).contains(CommitHint.CONTENDED);
+  }
+
+  private Set<CommitHint> incrementAlone() {
+    Participation transaction = createTransaction();
+    var reply = (ShardReply.Completed) proxy.sendCall(transaction, INCREMENT).join();
+    proxy.runStep(transaction, Step.COMMIT);
+    return reply.hints();
   }
 
   private Pending startCommit(Step step) throws SQLException {

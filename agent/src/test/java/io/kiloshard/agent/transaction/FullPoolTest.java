@@ -93,6 +93,22 @@ class FullPoolTest extends AgentFixture {
   }
 
   @Test
+  void transactionWithAnotherFirstStatementOvertakesThoseThatFillThePool() {
+    CompletableFuture<ShardReply> queued =
+        proxy.sendStatement(createTransaction(), Access.BATCHED_WRITE, "SELECT 1");
+    Participation other = createTransaction();
+    CompletableFuture<ShardReply> overtaking = proxy.sendStatement(other, Access.WRITE, "SELECT 7");
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+
+    proxy.runStep(holders.getFirst(), Step.ROLLBACK);
+
+    assertThat(awaitText(overtaking)).isEqualTo("7");
+    assertThat(queued).isNotDone();
+    proxy.runStep(other, Step.COMMIT);
+    assertThat(awaitText(queued)).isEqualTo("1");
+  }
+
+  @Test
   void deadlockThroughThePoolIsFoundBehindALongQueue() {
     long holderQueryId = proxy.queryId;
     assertThat(proxy.runWrite(createSecondPart(), "SELECT 1")).isEqualTo("1");

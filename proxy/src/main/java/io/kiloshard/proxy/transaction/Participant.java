@@ -2,8 +2,10 @@ package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TableSet;
 import java.util.EnumSet;
 import java.util.Set;
@@ -21,6 +23,9 @@ final class Participant {
   boolean written;
   boolean hasWrittenInReadWriteMode;
   boolean changesCatalog;
+
+  /** False if all its writes and locks were in read-only mode, or have matched no row. */
+  boolean hasWritesToCommit;
 
   /** A part in read-only mode cannot store a decision. */
   boolean mayBeReadOnly;
@@ -47,6 +52,21 @@ final class Participant {
 
   Participant(int shardId) {
     this.shardId = shardId;
+  }
+
+  /** Records a write or lock that the shard has executed, successfully or not. */
+  void recordWrite(ShardStatement statement, ShardReply reply, boolean isReadOnly) {
+    written = true;
+    hasWrittenInReadWriteMode |= !isReadOnly;
+    hasWritesToCommit |= !isReadOnly && !WriteEffects.hasMatchedNoRow(statement, reply);
+    if (reply instanceof ShardReply.Completed completed) {
+      hints.addAll(completed.hints());
+    }
+    writtenTables =
+        writtenTables.union(
+            statement.access() == ShardStatement.Access.DDL
+                ? TableSet.ALL
+                : TableSet.of(statement.effects().writtenTables()));
   }
 
   /** Returns {@code write}. One without buckets, as of a reference table, can reach any. */

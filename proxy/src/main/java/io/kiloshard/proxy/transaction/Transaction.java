@@ -17,7 +17,6 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transport.Futures;
@@ -254,12 +253,12 @@ public final class Transaction {
 
   /**
    * A SERIALIZABLE transaction that only reads can still fail at its commit. A READ ONLY one has
-   * nothing but locks, which a rollback releases too.
+   * nothing but locks, which a rollback releases too, as has a part that has matched no row.
    */
   private boolean needsCommit(Participant participant) {
     return isolation == Isolation.SERIALIZABLE
         ? isPinned(participant)
-        : participant.hasWrittenInReadWriteMode;
+        : participant.hasWritesToCommit;
   }
 
   private boolean isPinned(Participant participant) {
@@ -352,21 +351,12 @@ public final class Transaction {
                       snapshot.forgetLocalShard();
                     }
                   } else if (writes) {
-                    participant.written = true;
-                    participant.hasWrittenInReadWriteMode |= !isReadOnly;
+                    participant.recordWrite(statement, received, isReadOnly);
                     changeCount += WriteEffects.mayHaveChangedData(statement, received) ? 1 : 0;
                     changedTables =
                         changedTables.union(WriteEffects.findChangedTables(statement, received));
                     hasChangedClientData |=
                         WriteEffects.mayHaveChangedClientData(statement, received);
-                    if (received instanceof ShardReply.Completed completed) {
-                      participant.hints.addAll(completed.hints());
-                    }
-                    participant.writtenTables =
-                        participant.writtenTables.union(
-                            statement.access() == Access.DDL
-                                ? TableSet.ALL
-                                : TableSet.of(statement.effects().writtenTables()));
                   }
                   return received;
                 });

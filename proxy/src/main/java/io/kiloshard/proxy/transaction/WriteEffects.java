@@ -12,6 +12,7 @@ import java.util.Set;
 /** Decides whether a request can have changed data, so that a repetition would be visible. */
 public final class WriteEffects {
   private static final Set<String> EMPTY_WRITE_TAGS = Set.of("INSERT 0 0", "UPDATE 0", "DELETE 0");
+  private static final Set<String> NO_MATCH_TAGS = Set.of("SELECT 0", "UPDATE 0", "DELETE 0");
 
   private WriteEffects() {}
 
@@ -40,6 +41,20 @@ public final class WriteEffects {
         || effects.writtenTables() == null
         || !(reply instanceof ShardReply.Completed completed
             && EMPTY_WRITE_TAGS.contains(completed.commandTag()));
+  }
+
+  /**
+   * Tests whether a write or lock has found no row, and so has nothing to commit. A statement with
+   * a row target has no other source that it could lock, and calls no user's function.
+   */
+  static boolean hasMatchedNoRow(ShardStatement statement, ShardReply reply) {
+    Effects effects = statement.effects();
+    return reply instanceof ShardReply.Completed completed
+        && NO_MATCH_TAGS.contains(completed.commandTag())
+        && effects.rowTarget() != null
+        && !effects.hasFlag(Effects.Flag.UNBATCHABLE)
+        && !effects.hasFlag(Effects.Flag.CALLS_NEXTVAL)
+        && !mayHaveChangedData(statement, reply);
   }
 
   /**

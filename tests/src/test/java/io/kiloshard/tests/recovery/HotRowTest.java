@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -114,6 +115,29 @@ class HotRowTest {
     }
     assertThat(Sql.queryLong(holder, "SELECT sum(value) FROM hot_rows"))
         .isEqualTo(WAITER_COUNT + 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, value + 1, value", "4, value * 2, -"})
+  void statusNamesAHotRowAndItsEscrowCandidate(int id, String newValue, String expectedColumn)
+      throws Exception {
+    String sql =
+        "UPDATE hot_rows SET value = %s WHERE id = %d AND line = 2".formatted(newValue, id);
+    Sql.executeSql(holder, sql);
+    var waiters = new ArrayList<Future<?>>();
+    for (int index = 0; index < 20; index++) {
+      waiters.add(submitSql("BEGIN", sql, "COMMIT"));
+    }
+    waitUntil("a statement is queued", () -> hasWaiterOlderThan(1000));
+    Sql.executeSql(holder, "COMMIT");
+    for (Future<?> waiter : waiters) {
+      waiter.get();
+    }
+
+    assertThat(cluster.runCommand("status"))
+        .containsPattern(
+            "(?m)^\\(id, line\\)=\\(%d, 2\\) +public.hot_rows +shard-\\d+ +\\d+ +[\\d.]+ +%s$"
+                .formatted(id, expectedColumn));
   }
 
   @Test
