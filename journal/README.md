@@ -13,6 +13,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [constructed-snapshots](constructed-snapshots.md) | A read at a timestamp imports a real snapshot that also hides the later commits |
 | [statement-executor](statement-executor.md) | One loop repeats statements, with one savepoint and one budget. Redirects and pages repeat only a call |
 | [cluster-simulation](cluster-simulation.md) | The real proxy and agent run in virtual time, over a model of PostgreSQL's wire protocol |
+| [repeatable-read-at-a-timestamp](repeatable-read-at-a-timestamp.md) | The first shard chooses the timestamp. The others keep a short history, and retain the snapshot after 100 ms |
 | [timestamp-reads-in-the-proxy](timestamp-reads-in-the-proxy.md) | The first call decides; one agent confirms that the timestamp is not in the past |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
 | [busy-listing-cuts](busy-listing-cuts.md) | A page that waits for commits is copied first, so that later ones stay out of it |
@@ -312,6 +313,7 @@ One entry for each bug of 593509b0 or of a later fix. The manual lists those tha
 - [A moving bucket's second copy causes errors](bugs/second-copy-causes-errors.md)
 - [A sequence repeated a value after a crash](bugs/sequence-value-repeats.md)
 - [Bucket 0 never moved with thousands of sequences](bugs/sequences-stop-home-move.md)
+- [A SERIALIZABLE transaction missed rows through a new index](bugs/serializable-import-beside-index-build.md)
 - [A SERIALIZABLE transaction took its snapshot late](bugs/serializable-snapshot-is-late.md)
 - [REPEATABLE READ always failed after two locks with different settings](bugs/setting-before-snapshot-import.md)
 - [Stored values depended on the wrong settings](bugs/settings-change-stored-values.md)

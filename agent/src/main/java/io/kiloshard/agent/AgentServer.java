@@ -1,5 +1,8 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.core.shard.SnapshotErrors;
+import io.kiloshard.agent.snapshot.ConstructedSnapshots;
+
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -109,6 +112,7 @@ public final class AgentServer implements AutoCloseable {
     context
         .getControlMethods()
         .registerMethod(LoadReport.METHOD, Empty.class, _ -> AgentLoad.reportLoad(context))
+        .registerMethod(SnapshotErrors.METHOD, Empty.class, _ -> ConstructedSnapshots.listErrors(context))
         .registerMethod(
             ClockStatus.METHOD,
             Empty.class,

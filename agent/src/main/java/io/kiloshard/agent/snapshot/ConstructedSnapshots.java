@@ -1,5 +1,9 @@
 package io.kiloshard.agent.snapshot;
 
+import io.kiloshard.core.shard.SnapshotErrors;
+import java.util.HashMap;
+import io.kiloshard.agent.runtime.AgentContext;
+
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
@@ -106,7 +110,7 @@ public final class ConstructedSnapshots {
   private final int maxHolderCount;
 
   /** PostgreSQL accepts one for each backend and each prepared transaction that it can have. */
-  private final int maxXidCount;
+  private volatile int maxXidCount;
 
   /** Null until the self-test has passed. */
   private volatile @Nullable Layout layout;
@@ -116,7 +120,7 @@ public final class ConstructedSnapshots {
   private boolean isRotating;
   private long lastReadNanos;
   private long extensionEndNanos = Environment.getNanos();
-  private int commitCount;
+  private long commitCount;
 
   public ConstructedSnapshots(ShardRuntime runtime, BackendPool pool, ShardIsolation isolation) {
     this.runtime = runtime;
@@ -126,7 +130,6 @@ public final class ConstructedSnapshots {
     int maxConnections = runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS);
     maxHolderCount =
         Math.clamp(maxConnections / CONNECTIONS_PER_HOLDER, CURRENT_HOLDER_COUNT, MAX_HOLDER_COUNT);
-    maxXidCount = 2 * maxConnections;
     usedFileIndexes.set(SnapshotSelfTest.FILE_INDEX);
     isolation.getTimestampHistory().setCommitListener(this::recordCommit);
   }
@@ -135,6 +138,7 @@ public final class ConstructedSnapshots {
   public void runSelfTest() {
     try (Connection holder = runtime.openConnection();
         Connection client = runtime.openConnection()) {
+      maxXidCount = SnapshotSelfTest.findMaxXidCount(client);
       layout = SnapshotSelfTest.findLayout(holder, client);
     } catch (SQLException | RuntimeException e) {
       if (runtime.isOpen()) {
@@ -161,9 +165,16 @@ public final class ConstructedSnapshots {
     }
   }
 
-  /** Returns null unless the self-test has failed. Thread-safe. */
-  public @Nullable String getSelfTestError() {
-    return selfTestError;
+  /** Returns the failed self-tests of the shards that {@code agent} serves. Thread-safe. */
+  public static SnapshotErrors listErrors(AgentContext agent) {
+    var errorsByShardName = new HashMap<String, String>();
+    for (ShardRuntime shard : agent.listShards()) {
+      String error = shard.getService(ConstructedSnapshots.class).selfTestError;
+      if (error != null) {
+        errorsByShardName.put(shard.getInfo().name(), error);
+      }
+    }
+    return new SnapshotErrors(errorsByShardName);
   }
 
   /** Whether the self-test has passed, and the agent has a clock. */
@@ -255,7 +266,8 @@ public final class ConstructedSnapshots {
   }
 
   private void recordCommit() {
-    if (++commitCount % (maxXidCount / XID_COUNT_DIVISOR) == 0 && isExtended()) {
+    if (++commitCount > maxXidCount / XID_COUNT_DIVISOR && isExtended()) {
+      commitCount = 0;
       LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
       holders.forEach(holder -> holder.saveBase(hasCommitsUpTo));
     }

@@ -45,6 +45,13 @@ final class SnapshotSelfTest {
     throw new SQLException("no layout of a snapshot file shows the rows {3,4}: " + results);
   }
 
+  /** Returns how many transaction IDs a file can list. */
+  static int findMaxXidCount(Connection client) throws SQLException {
+    String sql =
+        "SELECT current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int";
+    return Integer.parseInt(queryRow(client, sql).getFirst());
+  }
+
   /** Inserts {@code id}, and the next one in a subtransaction. Returns the transaction ID. */
   private static long commitRows(Connection client, int id) throws SQLException {
     String insert = "INSERT INTO kiloshard.snapshot_test VALUES (?)";

@@ -1,5 +1,8 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.core.shard.SnapshotErrors;
+import java.util.TreeMap;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
@@ -86,6 +89,8 @@ final class StatusCommand implements Callable<Integer> {
                     Set.of(Role.AGENT, Role.PROXY),
                     ClockStatus.METHOD,
                     ClockStatus.class));
+    CompletableFuture<Map<String, String>> snapshotErrors =
+        CompletableFuture.supplyAsync(() -> fetchSnapshotErrors(cluster.getConfig()));
     ClusterStatus status = fetchStatus(cluster.getConfig());
     BackupState backup =
         status.shards().isEmpty() ? BackupState.NONE : fetchBackupState(cluster.getConfig());
@@ -96,6 +101,7 @@ final class StatusCommand implements Callable<Integer> {
           .putPOJO("urls", urls)
           .putPOJO("nodes", nodes.join())
           .putPOJO("clocks", clocks.join())
+          .putPOJO("snapshot_errors", snapshotErrors.join())
           .putPOJO("witness_waits", witnessWaits.join())
           .putPOJO("scattered_statements", scattered.join());
       options
@@ -107,6 +113,7 @@ final class StatusCommand implements Callable<Integer> {
       witnessWaits.join().forEach(wait -> options.getOutput().println(wait.formatMessage()));
       ScatterReport.printStatements(options.getOutput(), scattered.join());
       printMissingClocks(clocks.join());
+      snapshotErrors.join().forEach((shard, error) -> options.getOutput().printf("%s cannot construct snapshots, so its reads use cuts: %s%n", shard, error));
       printBackupState(backup);
       urls.forEach(options.getOutput()::println);
     }
@@ -128,6 +135,13 @@ final class StatusCommand implements Callable<Integer> {
     try (var controller = new ControllerClient(config, Duration.ZERO)) {
       return controller.call(BackupService.STATE_METHOD, new Empty(), BackupState.class);
     }
+  }
+
+  private static Map<String, String> fetchSnapshotErrors(ClusterConfig config) {
+    var errorsByShardName = new TreeMap<String, String>();
+    NodeCalls.collectReplies(config, Set.of(Role.AGENT), SnapshotErrors.METHOD, SnapshotErrors.class)
+        .forEach(reply -> errorsByShardName.putAll(reply.errorsByShardName()));
+    return errorsByShardName;
   }
 
   private void printMissingClocks(List<ClockStatus> clocks) {

@@ -15,6 +15,12 @@ import java.util.stream.Collectors;
 
 /** Computes the postgresql.conf and pg_hba.conf of a shard node. */
 final class PostgresParameters {
+  /**
+   * PostgreSQL imports only snapshots that list at most as many transactions as it can run, and a
+   * constructed snapshot lists the commits after its timestamp. These cost 32 MB of memory.
+   */
+  private static final int SNAPSHOT_XID_COUNT = 1000;
+
   private static final String HEADER =
       "# Generated at every start. Set overrides in the cluster configuration.\n";
 
@@ -34,7 +40,7 @@ final class PostgresParameters {
     parameters.put("fsync", "on");
     parameters.put("synchronous_commit", "on");
     parameters.put("max_connections", config.getInt(Setting.SHARD_MAX_CONNECTIONS));
-    parameters.put("max_prepared_transactions", config.getInt(Setting.SHARD_MAX_CONNECTIONS));
+    parameters.put("max_prepared_transactions", config.getInt(Setting.SHARD_MAX_CONNECTIONS) + SNAPSHOT_XID_COUNT);
     parameters.put("wal_level", "logical");
     parameters.put("max_wal_senders", 16);
     parameters.put("max_replication_slots", 16);

@@ -61,7 +61,7 @@ public enum Setting {
 
   // Agents
 
-  /** PostgreSQL's {@code max_connections} and {@code max_prepared_transactions} on each shard. */
+  /** PostgreSQL's {@code max_connections} on each shard, and the most prepared transactions. */
   SHARD_MAX_CONNECTIONS(100, 20, 10_000),
   /**
    * Whether local shards run as SCHED_BATCH, so that a woken backend does not preempt its agent.

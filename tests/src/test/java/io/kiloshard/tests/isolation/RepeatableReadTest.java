@@ -30,8 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * REPEATABLE READ at a timestamp, on shards with the smallest pool, whose snapshot files list 40
- * transactions. The transaction IDs of shard-1 wrap around.
+ * REPEATABLE READ at a timestamp, on shards with the smallest pool. The transaction IDs of shard-1 wrap around.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RepeatableReadTest {
@@ -236,6 +235,23 @@ class RepeatableReadTest {
       executeSql(reader, "COMMIT");
       build.get();
     }
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void takesACutAfterAFailedSelfTest() throws Exception {
+    try (Connection shard = cluster.openShardConnection("shard-2")) {
+      executeSql(shard, "ALTER TABLE kiloshard.snapshot_test ADD CHECK (false) NOT VALID");
+    }
+    cluster.killNode(cluster.getConfig().getNode("shard-2").agent());
+    waitUntil(
+        "status names the shard",
+        () -> cluster.runCommand("status").contains("shard-2 cannot construct snapshots"));
+    double cutCount = countCuts();
+
+    concurrentIndexBuildHidesNoRowFromALateImporter("REPEATABLE READ");
+
+    assertThat(countCuts()).isGreaterThan(cutCount);
   }
 
   /** A cluster that has just started, or is overloaded, can lack a clock and take a cut. */

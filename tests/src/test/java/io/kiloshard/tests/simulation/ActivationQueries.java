@@ -87,6 +87,10 @@ final class ActivationQueries {
     if (sql.contains("pg_current_snapshot()")) {
       return List.of(snapshot.toString(), "1", "t");
     }
+    if (sql.contains("'max_prepared_transactions'")) {
+      // So few IDs make late reads need the saved bases, and make some files overflow.
+      return List.of("24");
+    }
     if (sql.equals("SELECT pg_current_xact_id()")) {
       return List.of("3");
     }

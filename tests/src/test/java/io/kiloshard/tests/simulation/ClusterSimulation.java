@@ -91,7 +91,7 @@ final class ClusterSimulation {
     faults = Stream.of(Fault.values()).filter(_ -> random.nextBoolean()).toList();
     hasTimeSource = random.nextInt(4) > 0;
     passesAllSelfTests = random.nextBoolean();
-    // The smallest pool has the fewest holders and the shortest snapshot files.
+    // The smallest pool has the fewest holders and exporters.
     config = createConfig(/* maxConnections= */ seed % 3 == 2 ? 20 : 100);
     routing = config.createInitialRoutingTable();
     var buckets = new ArrayList<Integer>();
