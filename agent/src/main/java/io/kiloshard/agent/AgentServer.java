@@ -1,8 +1,5 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.core.shard.SnapshotErrors;
-import io.kiloshard.agent.snapshot.ConstructedSnapshots;
-
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -19,6 +16,7 @@ import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.server.Drain;
+import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -31,6 +29,7 @@ import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.core.shard.LoadReport;
+import io.kiloshard.core.shard.SnapshotErrors;
 import io.kiloshard.metadata.MetadataStore;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -112,7 +111,8 @@ public final class AgentServer implements AutoCloseable {
     context
         .getControlMethods()
         .registerMethod(LoadReport.METHOD, Empty.class, _ -> AgentLoad.reportLoad(context))
-        .registerMethod(SnapshotErrors.METHOD, Empty.class, _ -> ConstructedSnapshots.listErrors(context))
+        .registerMethod(
+            SnapshotErrors.METHOD, Empty.class, _ -> ConstructedSnapshots.listErrors(context))
         .registerMethod(
             ClockStatus.METHOD,
             Empty.class,

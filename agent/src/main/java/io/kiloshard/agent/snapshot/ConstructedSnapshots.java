@@ -1,12 +1,9 @@
 package io.kiloshard.agent.snapshot;
 
-import io.kiloshard.core.shard.SnapshotErrors;
-import java.util.HashMap;
-import io.kiloshard.agent.runtime.AgentContext;
-
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
 import io.kiloshard.core.clock.AgentClock;
@@ -14,10 +11,12 @@ import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.SnapshotErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

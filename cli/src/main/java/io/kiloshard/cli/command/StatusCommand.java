@@ -1,8 +1,5 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.core.shard.SnapshotErrors;
-import java.util.TreeMap;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
@@ -20,6 +17,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.SnapshotErrors;
 import io.kiloshard.proxy.frontend.ScatteredStatement;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -30,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +112,15 @@ final class StatusCommand implements Callable<Integer> {
       witnessWaits.join().forEach(wait -> options.getOutput().println(wait.formatMessage()));
       ScatterReport.printStatements(options.getOutput(), scattered.join());
       printMissingClocks(clocks.join());
-      snapshotErrors.join().forEach((shard, error) -> options.getOutput().printf("%s cannot construct snapshots, so its reads use cuts: %s%n", shard, error));
+      snapshotErrors
+          .join()
+          .forEach(
+              (shard, error) ->
+                  options
+                      .getOutput()
+                      .printf(
+                          "%s cannot construct snapshots, so its reads use cuts: %s%n",
+                          shard, error));
       printBackupState(backup);
       urls.forEach(options.getOutput()::println);
     }
@@ -139,7 +146,8 @@ final class StatusCommand implements Callable<Integer> {
 
   private static Map<String, String> fetchSnapshotErrors(ClusterConfig config) {
     var errorsByShardName = new TreeMap<String, String>();
-    NodeCalls.collectReplies(config, Set.of(Role.AGENT), SnapshotErrors.METHOD, SnapshotErrors.class)
+    NodeCalls.collectReplies(
+            config, Set.of(Role.AGENT), SnapshotErrors.METHOD, SnapshotErrors.class)
         .forEach(reply -> errorsByShardName.putAll(reply.errorsByShardName()));
     return errorsByShardName;
   }

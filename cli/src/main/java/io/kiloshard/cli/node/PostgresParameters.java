@@ -40,7 +40,9 @@ final class PostgresParameters {
     parameters.put("fsync", "on");
     parameters.put("synchronous_commit", "on");
     parameters.put("max_connections", config.getInt(Setting.SHARD_MAX_CONNECTIONS));
-    parameters.put("max_prepared_transactions", config.getInt(Setting.SHARD_MAX_CONNECTIONS) + SNAPSHOT_XID_COUNT);
+    parameters.put(
+        "max_prepared_transactions",
+        config.getInt(Setting.SHARD_MAX_CONNECTIONS) + SNAPSHOT_XID_COUNT);
     parameters.put("wal_level", "logical");
     parameters.put("max_wal_senders", 16);
     parameters.put("max_replication_slots", 16);

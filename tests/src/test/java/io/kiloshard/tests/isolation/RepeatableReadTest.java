@@ -30,7 +30,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * REPEATABLE READ at a timestamp, on shards with the smallest pool. The transaction IDs of shard-1 wrap around.
+ * REPEATABLE READ at a timestamp, on shards with the smallest pool. The transaction IDs of shard-1
+ * wrap around.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RepeatableReadTest {
