@@ -100,8 +100,19 @@ Not measured: ten times the data, each planner rule by itself, and the effect on
 
 With limits of 1 kB in the proxy and 256 kB in the agents, 6,000 generated queries during 118 bucket moves all had PostgreSQL's result. One task of 464 MB, a median of 15 million values, ran in an agent with a heap of 4 GB.
 
+## Recursive queries
+
+A recursive term's table was read whole, also to find the ten ancestors of one row.
+
+| Option | Verdict |
+|---|---|
+| The proxy runs the recursion, one level at a time | Each row is read once, but Java would implement the working table and the duplicate elimination of UNION for all types |
+| **Find the keys first, and let PostgreSQL run the whole query** | Chosen. The table gets the condition `column = ANY ($keys)`. The query's reached keys are added until none is new. Under an inner join, missing rows only remove rows, so the last run is exact |
+
+Each round repeats the earlier levels, so the cost is quadratic in the depth. The rounds therefore have a budget of one key for each kB of the table, where a round counts as 64 keys, and then the table is read whole.
+These two constants are estimates. In `RecursiveLookupTest`, four queries over 30,000 rows each read under 1,500.
+
 ## Not built
 
 - Range partitions, which a median, a window without PARTITION BY and a sort by a language's collation need beyond 512 MiB.
-- Lookups by key for each round of a recursive query. Its tables go to one task.
 - Exchanges for UPDATE, DELETE and MERGE.

@@ -17,6 +17,10 @@ record CompiledBinding(Binding node, Operator input, @Nullable Operator combiner
     return Arrays.asList(parameters.values()).contains(UNKNOWN_ARRAY);
   }
 
+  static Parameters appendUnknownArray(Parameters parameters) {
+    return parameters.appendValue(Parameters.BINARY_FORMAT, UNKNOWN_ARRAY);
+  }
+
   short[] getResultFormats() {
     return ResultColumn.listFormats(node.columns());
   }

@@ -31,6 +31,7 @@ import io.kiloshard.sql.plan.ModifyReferenceNode;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PrunePageNode;
+import io.kiloshard.sql.plan.RecursiveLookupNode;
 import io.kiloshard.sql.plan.ResolveTimesNode;
 import io.kiloshard.sql.plan.RetryInPlaceNode;
 import io.kiloshard.sql.plan.RouteNode;
@@ -119,6 +120,8 @@ final class PlanCompiler {
       case LookupJoinNode node ->
           new LookupJoinOperator(
               compileBinding(node.driver()), (WithOperator) compileNode(node.join()), node);
+      case RecursiveLookupNode node ->
+          new RecursiveLookupOperator(engine, node, compileNode(node.unrestricted()));
       case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
       case ChooseExchangeNode node ->
           new ChooseExchangeOperator(engine, node, compileNode(node.input()));

@@ -176,12 +176,22 @@ public final class Block {
     QueryBody.Select select = getSelect();
     List<SourceColumn> primaryKey = table == null ? List.of() : table.getPrimaryKey();
     return select != null
-        && !select.hasGroupingSets()
+        && (!select.hasGroupingSets() || groupsInAllSets(select, table))
         && !primaryKey.isEmpty()
         && primaryKey.stream()
             .allMatch(
                 column ->
                     groupings.stream().anyMatch(grouping -> grouping.term().column() == column));
+  }
+
+  /** Tests that ROLLUP, CUBE and GROUPING SETS have only columns of other sources. */
+  private boolean groupsInAllSets(QueryBody.Select select, @Nullable Source table) {
+    return groupings.stream()
+        .filter(
+            grouping ->
+                select.groupBy().stream().noneMatch(entry -> entry.span().equals(grouping.span())))
+        .map(grouping -> grouping.term().column())
+        .allMatch(column -> column != null && column.source != null && column.source != table);
   }
 
   /**

@@ -33,6 +33,7 @@ public sealed interface PlanNode
         LookupJoinNode,
         ModifyNode,
         ModifyReferenceNode,
+        RecursiveLookupNode,
         ResolveTimesNode,
         RetryInPlaceNode,
         RouteNode,

@@ -85,7 +85,9 @@ final class DistributedPlanner {
                 .parseText(sql, description.parameterTypes())
                 .getAnalysis();
     PlanNode root = planSteps(analysis, description, context);
-    return root instanceof LimitNode page ? prunePage(analysis, description, context, page) : root;
+    return root instanceof LimitNode page
+        ? prunePage(analysis, description, context, page)
+        : RecursiveLookupPlanner.addLookup(analysis, description.parameterTypes(), context, root);
   }
 
   /** Pruning pays only if a shard does more for a row of the page than read it. */

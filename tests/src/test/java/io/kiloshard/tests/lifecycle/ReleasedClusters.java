@@ -21,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 
 /** Opens the data that a release wrote. Each fixture's README describes its state. */
@@ -114,10 +116,19 @@ final class ReleasedClusters {
       ((ObjectNode) shard).putPOJO("nodes", List.of(config.createShardNode(node)));
     }
     List<NodeConfig> idServers = config.getNodes(Role.ID_SERVER);
-    for (int number = 0; number < idServers.size(); number++) {
-      ((ObjectNode) records.get("id-ceilings/" + number).at("/holder/address"))
-          .put("port", idServers.get(number).rpcPort());
+    var holders = new ArrayList<JsonNode>();
+    var newPorts = new HashMap<Integer, Integer>();
+    for (NodeConfig server : idServers) {
+      JsonNode holder = records.get("id-ceilings/" + holders.size()).get("holder");
+      newPorts.put(holder.at("/address/port").asInt(), server.rpcPort());
+      holders.add(holder);
     }
+    // Each holder also has the addresses of its witnesses.
+    holders.stream()
+        .flatMap(holder -> holder.findParents("port").stream())
+        .forEach(
+            address ->
+                ((ObjectNode) address).put("port", newPorts.get(address.get("port").asInt())));
     try (MetadataStore store = MetadataStore.connect(config)) {
       Polling.waitUntil("ZooKeeper is connected", store::isConnected);
       records.properties().forEach(entry -> store.createRecord(entry.getKey(), entry.getValue()));

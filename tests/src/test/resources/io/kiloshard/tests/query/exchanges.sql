@@ -50,3 +50,6 @@ SELECT o.order_id, i.order_id FROM orders o LEFT JOIN items i ON i.quantity = o.
 SELECT o.order_id FROM orders o JOIN items i ON i.quantity = o.merchant_id WHERE i.price > 2 AND i.price + i.product_id > 4 AND i.product_id < o.amount;
 SELECT i.quantity, l.order_id FROM items i, LATERAL (SELECT order_id FROM orders o WHERE o.merchant_id = i.quantity AND o.score > 0 ORDER BY created_at, order_id LIMIT 1) l WHERE i.product_id = 1;
 SELECT 3 IN (SELECT o.buyer_id FROM orders o JOIN items i ON i.quantity = o.merchant_id), cardinality(ARRAY(SELECT o.order_id FROM orders o JOIN items i ON i.quantity = o.merchant_id));
+SELECT b.buyer_id, b.label, o.status, count(*) FROM buyers b JOIN orders o ON o.merchant_id = b.buyer_id GROUP BY b.buyer_id, ROLLUP (o.status);
+SELECT b.buyer_id, b.label, b.region, count(*) FROM buyers b JOIN orders o ON o.merchant_id = b.buyer_id GROUP BY b.buyer_id, b.label, ROLLUP (b.region, o.status);
+SELECT b.label, o.status, grouping(o.status), sum(o.amount) FROM buyers b JOIN orders o ON o.merchant_id = b.buyer_id GROUP BY CUBE (o.status), b.buyer_id;
