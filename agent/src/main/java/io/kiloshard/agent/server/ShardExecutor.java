@@ -46,6 +46,7 @@ public final class ShardExecutor {
   private static final long SWEEP_INTERVAL_MILLIS = 250;
 
   final StallDetector stallDetector;
+  final SnapshotRequests snapshots;
 
   private final ShardResources shard;
   private final TransactionTable transactions;
@@ -60,7 +61,8 @@ public final class ShardExecutor {
   ShardExecutor(ShardResources shard) {
     this.shard = shard;
     exchanges = shard.runtime().getService(ShardExchanges.class);
-    statements = new StatementRunner(shard);
+    snapshots = new SnapshotRequests(shard);
+    statements = new StatementRunner(shard, snapshots.timestampReads);
     transactions = statements.transactions;
     batchQueues = statements.batchQueues;
     queueTimeouts = new QueueTimeouts(shard);
@@ -119,20 +121,12 @@ public final class ShardExecutor {
             .forEach(pending -> pending.abort(error));
         replySink.accept(Completed.ofCommand("", 0));
       }
-      case ReserveCut reserve ->
-          shard
-              .isolation()
-              .reserveCut(reserve, origin)
-              .thenAccept(requests.createRequest(WaitReason.CUT, replySink)::completeWithReply);
-      case TakeCut take ->
-          shard
-              .isolation()
-              .takeCut(take)
-              .thenAccept(requests.createRequest(WaitReason.CUT, replySink)::completeWithReply);
-      case ReleaseCut release -> {
-        shard.isolation().releaseCut(release.cutId());
-        replySink.accept(Completed.ofCommand("", 0));
-      }
+      case ReserveCut _,
+          TakeCut _,
+          ReleaseCut _,
+          ShardRequest.RetainSnapshot _,
+          ShardRequest.LeaseHistory _ ->
+          snapshots.handleRequest(origin, request, replySink);
       case ShardRequest.GetTopology _ -> sendTopology(requests.createRequest(replySink));
     }
   }
@@ -224,7 +218,7 @@ public final class ShardExecutor {
     SqlException error = Transaction.createUnknownError();
     exchanges.abortRequests(origin);
     transactions.abortTransactions(origin, error);
-    shard.isolation().releaseCuts(origin);
+    shard.isolation().getCuts().releaseCuts(origin);
     shard
         .requests()
         .findRequests(request -> request.origin.equals(origin))
