@@ -3,6 +3,7 @@ package io.kiloshard.agent.snapshot;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
 import io.kiloshard.core.clock.AgentClock;
@@ -10,10 +11,12 @@ import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.SnapshotErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -106,7 +109,7 @@ public final class ConstructedSnapshots {
   private final int maxHolderCount;
 
   /** PostgreSQL accepts one for each backend and each prepared transaction that it can have. */
-  private final int maxXidCount;
+  private volatile int maxXidCount;
 
   /** Null until the self-test has passed. */
   private volatile @Nullable Layout layout;
@@ -116,7 +119,7 @@ public final class ConstructedSnapshots {
   private boolean isRotating;
   private long lastReadNanos;
   private long extensionEndNanos = Environment.getNanos();
-  private int commitCount;
+  private long commitCount;
 
   public ConstructedSnapshots(ShardRuntime runtime, BackendPool pool, ShardIsolation isolation) {
     this.runtime = runtime;
@@ -126,7 +129,6 @@ public final class ConstructedSnapshots {
     int maxConnections = runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS);
     maxHolderCount =
         Math.clamp(maxConnections / CONNECTIONS_PER_HOLDER, CURRENT_HOLDER_COUNT, MAX_HOLDER_COUNT);
-    maxXidCount = 2 * maxConnections;
     usedFileIndexes.set(SnapshotSelfTest.FILE_INDEX);
     isolation.getTimestampHistory().setCommitListener(this::recordCommit);
   }
@@ -135,6 +137,7 @@ public final class ConstructedSnapshots {
   public void runSelfTest() {
     try (Connection holder = runtime.openConnection();
         Connection client = runtime.openConnection()) {
+      maxXidCount = SnapshotSelfTest.findMaxXidCount(client);
       layout = SnapshotSelfTest.findLayout(holder, client);
     } catch (SQLException | RuntimeException e) {
       if (runtime.isOpen()) {
@@ -161,9 +164,16 @@ public final class ConstructedSnapshots {
     }
   }
 
-  /** Returns null unless the self-test has failed. Thread-safe. */
-  public @Nullable String getSelfTestError() {
-    return selfTestError;
+  /** Returns the failed self-tests of the shards that {@code agent} serves. Thread-safe. */
+  public static SnapshotErrors listErrors(AgentContext agent) {
+    var errorsByShardName = new HashMap<String, String>();
+    for (ShardRuntime shard : agent.listShards()) {
+      String error = shard.getService(ConstructedSnapshots.class).selfTestError;
+      if (error != null) {
+        errorsByShardName.put(shard.getInfo().name(), error);
+      }
+    }
+    return new SnapshotErrors(errorsByShardName);
   }
 
   /** Whether the self-test has passed, and the agent has a clock. */
@@ -255,7 +265,8 @@ public final class ConstructedSnapshots {
   }
 
   private void recordCommit() {
-    if (++commitCount % (maxXidCount / XID_COUNT_DIVISOR) == 0 && isExtended()) {
+    if (++commitCount > maxXidCount / XID_COUNT_DIVISOR && isExtended()) {
+      commitCount = 0;
       LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
       holders.forEach(holder -> holder.saveBase(hasCommitsUpTo));
     }
