@@ -63,6 +63,10 @@ final class RunningTask {
     return request.queryId();
   }
 
+  boolean hasOutput() {
+    return definition.outputPartition() != ExchangeCall.Task.NO_OUTPUT;
+  }
+
   boolean isInTransaction(TransactionId id) {
     return transactionId.equals(id);
   }
@@ -119,8 +123,8 @@ final class RunningTask {
   }
 
   private CompletableFuture<ShardReply> bindStatement(Parameters parameters) {
-    ShardCall call = new ShardCall(request.call().statement(), parameters).withFetchSize(0);
-    return sendRequest(request.withCall(call))
+    var call = new ShardCall(request.call().statement(), parameters);
+    return sendRequest(request.withCall(hasOutput() ? call.withFetchSize(0) : call))
         .whenComplete(
             (reply, _) ->
                 portalId = reply instanceof Completed completed ? completed.portalId() : 0);

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.index;
 
+import java.util.HashSet;
+import java.util.ArrayList;
 import io.kiloshard.agent.cache.IndexBacklog;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -45,6 +47,14 @@ public final class IndexFeed {
   private static final int SLOW_ROUND_DIVISOR = 4;
 
   private static final int FAST_ROUND_LAG_COUNT = 48;
+
+  /**
+   * A transfer waits for a slot and a flush on every shard, so a backlog gets several reads in each.
+   * The second limit bounds the memory of an agent with many shards.
+   */
+  private static final int MAX_READS_PER_TRANSFER = 16;
+
+  private static final int MAX_READS_PER_AGENT = 128;
 
   private static final int FAILURES_PER_WARNING = 100;
 
@@ -245,25 +255,21 @@ public final class IndexFeed {
     long startNanos = Environment.getNanos();
     while (!ownedBuckets.isEmpty()) {
       Map<Integer, Long> generations = sender.getGenerations();
-      ShardReply reply = executeLocally(outbox.createReadCall(ownedBuckets), ownedBuckets);
-      if (reply instanceof ShardReply.NotExecuted refusal
-          && refusal.reason() == ShardReply.Reason.NEEDS_PORTAL
-          && outbox.reduceLimit()) {
+      Outbox.Change start = outbox.getPosition();
+      List<List<Outbox.Change>> reads;
+      try {
+        reads = readChanges(outbox);
+        if (!reads.getFirst().isEmpty()) {
+          transferChanges(outbox, reads, generations);
+        }
+      } catch (RuntimeException e) {
+        outbox.setPosition(start);
+        if (generations.equals(sender.getGenerations())) {
+          throw e;
+        }
         continue;
       }
-      List<Outbox.Change> changes =
-          requireCompleted(reply).rows().decodeRows().stream().map(outbox::decodeChange).toList();
-      if (!changes.isEmpty()) {
-        try {
-          transferChanges(outbox, changes, generations);
-        } catch (SqlException e) {
-          if (generations.equals(sender.getGenerations())) {
-            throw e;
-          }
-          continue;
-        }
-      }
-      if (outbox.advancePosition(changes)) {
+      if (outbox.advancePosition(reads.getLast())) {
         break;
       }
       if (Environment.getNanos() - startNanos > timeoutNanos) {
@@ -273,14 +279,41 @@ public final class IndexFeed {
     return true;
   }
 
+  /** Returns at least one read, and moves the position past all but the last. */
+  private List<List<Outbox.Change>> readChanges(Outbox outbox) {
+    int maxReadCount =
+        Math.clamp(
+            MAX_READS_PER_AGENT / Math.max(runtime.getAgent().countShards(), 1),
+            1,
+            MAX_READS_PER_TRANSFER);
+    var reads = new ArrayList<List<Outbox.Change>>();
+    while (true) {
+      ShardReply reply = executeLocally(outbox.createReadCall(ownedBuckets), ownedBuckets);
+      if (reply instanceof ShardReply.NotExecuted refusal
+          && refusal.reason() == ShardReply.Reason.NEEDS_PORTAL
+          && outbox.reduceLimit()) {
+        continue;
+      }
+      reads.add(
+          requireCompleted(reply).rows().decodeRows().stream().map(outbox::decodeChange).toList());
+      if (reads.size() == maxReadCount || !outbox.canReadAhead(reads.getLast())) {
+        return reads;
+      }
+      outbox.advancePosition(reads.getLast());
+    }
+  }
+
   private void transferChanges(
-      Outbox outbox, List<Outbox.Change> changes, Map<Integer, Long> generations) {
-    if ((int) ++lastVersion == -1) {
-      runtime.restart("the entry versions need a new epoch");
+      Outbox outbox, List<List<Outbox.Change>> reads, Map<Integer, Long> generations) {
+    long firstVersion = lastVersion + 1;
+    for (int count = 0; count < reads.size(); count++) {
+      if ((int) ++lastVersion == -1) {
+        runtime.restart("the entry versions need a new epoch");
+      }
     }
     Set<Long> partitionHashes =
         outbox.isReady
-            ? changes.stream().map(Outbox.Change::partitionHash).collect(Collectors.toSet())
+            ? reads.stream().flatMap(List::stream).map(Outbox.Change::partitionHash).collect(Collectors.toSet())
             : Set.of();
     runtime.awaitOnLoop(
         () -> {
@@ -293,29 +326,37 @@ public final class IndexFeed {
               .getLease()
               .awaitValidity()
               .thenCompose(_ -> backlog.announceEntries(outbox.table, partitionHashes))
-              .thenCompose(_ -> sendEntries(outbox, changes, generations));
+              .thenCompose(_ -> sendEntries(outbox, reads, firstVersion, generations));
         });
-
-    requireCompleted(
-        executeLocally(
-            outbox.createDeleteCall(changes),
-            BucketSet.of(changes.stream().mapToInt(Outbox.Change::rowBucket).toArray())));
+    for (List<Outbox.Change> changes : reads) {
+      if (!changes.isEmpty()) {
+        requireCompleted(
+            executeLocally(
+                outbox.createDeleteCall(changes),
+                BucketSet.of(changes.stream().mapToInt(Outbox.Change::rowBucket).toArray())));
+      }
+    }
   }
 
+  /** A later read can have a newer state of the same row, so each has its own version. */
   private CompletableFuture<Void> sendEntries(
-      Outbox outbox, List<Outbox.Change> changes, Map<Integer, Long> generations) {
-    return CompletableFuture.allOf(
-        changes.stream()
-            .map(
-                change ->
-                    sender.sendEntry(
-                        outbox.store,
-                        schemaVersion,
-                        generations,
-                        PartitionHashes.getEntryBucket(change.partitionHash()),
-                        change.formatEntry(ownerEpochs[change.rowBucket()], lastVersion)))
-            .distinct()
-            .toArray(CompletableFuture<?>[]::new));
+      Outbox outbox,
+      List<List<Outbox.Change>> reads,
+      long firstVersion,
+      Map<Integer, Long> generations) {
+    var stores = new HashSet<CompletableFuture<Void>>();
+    for (int index = 0; index < reads.size(); index++) {
+      for (Outbox.Change change : reads.get(index)) {
+        stores.add(
+            sender.sendEntry(
+                outbox.store,
+                schemaVersion,
+                generations,
+                PartitionHashes.getEntryBucket(change.partitionHash()),
+                change.formatEntry(ownerEpochs[change.rowBucket()], firstVersion + index)));
+      }
+    }
+    return CompletableFuture.allOf(stores.toArray(CompletableFuture<?>[]::new));
   }
 
   private ShardReply executeLocally(ShardCall call, BucketSet buckets) {

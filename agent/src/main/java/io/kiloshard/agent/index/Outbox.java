@@ -129,7 +129,20 @@ final class Outbox {
         entry.substring(0, entry.length() - 1));
   }
 
-  /** Moves past the deleted records of one read. Returns true if they end the scan. */
+  /** Tests whether more records follow. The next read repeats the last one until it is deleted. */
+  boolean canReadAhead(List<Change> changes) {
+    return changes.size() == RECORD_LIMITS.get(limitIndex) && changes.size() > 1;
+  }
+
+  @Nullable Change getPosition() {
+    return lastChange;
+  }
+
+  void setPosition(@Nullable Change position) {
+    lastChange = position;
+  }
+
+  /** Moves past the records of one read. Returns true if they end the scan, and so are deleted. */
   boolean advancePosition(List<Change> changes) {
     if (firstChange == null && !changes.isEmpty()) {
       firstChange = changes.getFirst();

@@ -55,7 +55,8 @@ record TombstoneSweeper(ShardRuntime runtime, LocalSession session) {
     Catalog catalog = runtime.getCatalog();
     var horizons = new LinkedHashMap<GlobalIndexSql, String>();
     GlobalIndexSql.listIndexes(catalog)
-        .filter(sql -> sql.index().hasOutbox())
+        // A build stores entries that it has read before any generation.
+        .filter(sql -> sql.index().hasOutbox() && sql.index().isReady())
         .forEach(
             sql ->
                 executeSql(

@@ -245,16 +245,38 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
   public String formatExpectedEntries() {
     return "SELECT %s, %s AS bucket, false AS is_deleted, 0 AS owner_epoch, 0 AS version FROM %s t WHERE %s"
         .formatted(
-            listColumns().stream()
-                .map(
-                    name ->
-                        formatColumns("t", List.of(name))
-                            + " AS "
-                            + findEntryColumn(name).orElseThrow())
-                .collect(joining(", ")),
+            formatEntryValues(),
             table.formatBucketExpression("t"),
             table.name().toSql(),
             formatIsIndexed("t"));
+  }
+
+  /** Selects the entry table's columns up to {@code bucket} for each row {@code t}. */
+  public String formatInitialEntries() {
+    return "SELECT %s, %s::pg_catalog.int2 AS bucket FROM %s t WHERE %s"
+        .formatted(
+            formatEntryValues(),
+            table.formatBucketExpression("t"),
+            table.name().toSql(),
+            formatEntryCondition("t"));
+  }
+
+  /**
+   * Stores rows of {@link #formatInitialEntries} from the FROM item {@code rows}. Their version is
+   * the lowest, so that an entry or tombstone from the outbox wins in either order.
+   */
+  public String formatStoreInitialEntries(String rows, boolean mayConflict) {
+    return "INSERT INTO %s SELECT *, false, 0, 0 FROM %s ORDER BY %s%s"
+        .formatted(
+            index.entries().toSql(), rows, formatKeys(), mayConflict ? " ON CONFLICT DO NOTHING" : "");
+  }
+
+  private String formatEntryValues() {
+    return listColumns().stream()
+        .map(
+            name ->
+                formatColumns("t", List.of(name)) + " AS " + findEntryColumn(name).orElseThrow())
+        .collect(joining(", "));
   }
 
   public String formatStoredEntries() {

@@ -1,5 +1,6 @@
 package io.kiloshard.core.catalog;
 
+import java.util.Map;
 import java.util.Set;
 
 /** The OIDs of built-in PostgreSQL types, which are the same on every server. */
@@ -65,7 +66,38 @@ public final class TypeOids {
           6153,
           6155);
 
+  /** The common scalar types. */
+  private static final Map<Integer, Integer> ARRAY_TYPES =
+      Map.ofEntries(
+          Map.entry(BOOL, 1000),
+          Map.entry(BYTEA, 1001),
+          Map.entry(NAME, 1003),
+          Map.entry(INT2, INT2_ARRAY),
+          Map.entry(INT4, INT4_ARRAY),
+          Map.entry(INT8, INT8_ARRAY),
+          Map.entry(TEXT, TEXT_ARRAY),
+          Map.entry(BPCHAR, 1014),
+          Map.entry(VARCHAR, VARCHAR_ARRAY),
+          Map.entry(FLOAT4, 1021),
+          Map.entry(FLOAT8, 1022),
+          Map.entry(TIMESTAMP, 1115),
+          Map.entry(DATE, 1182),
+          Map.entry(TIME, 1183),
+          Map.entry(TIMESTAMPTZ, 1185),
+          Map.entry(INTERVAL, 1187),
+          Map.entry(NUMERIC, NUMERIC_ARRAY),
+          Map.entry(UUID, UUID_ARRAY),
+          // json, jsonb and inet
+          Map.entry(114, 199),
+          Map.entry(3802, 3807),
+          Map.entry(869, 1041));
+
   private TypeOids() {}
+
+  /** Returns the array type of a common scalar type, or {@link #UNSPECIFIED}. */
+  public static int findArrayType(int typeOid) {
+    return ARRAY_TYPES.getOrDefault(typeOid, UNSPECIFIED);
+  }
 
   /** Tests for a built-in type that is or contains a date or time. */
   public static boolean holdsTime(int typeOid) {

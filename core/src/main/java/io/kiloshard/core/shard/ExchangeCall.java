@@ -47,14 +47,17 @@ public sealed interface ExchangeCall {
    * Opens a portal whose rows go to the exchange {@code outputId}. The call must ask for {@link
    * ShardCall#NO_ROWS}. Each fetch then stores some rows, and returns their {@link PartitionSizes}.
    *
-   * @param outputPartition the partition of all rows, {@link #BY_LAST_COLUMN} or {@link
-   *     #ROUND_ROBIN}
+   * @param outputPartition the partition of all rows, {@link #BY_LAST_COLUMN}, {@link
+   *     #ROUND_ROBIN} or {@link #NO_OUTPUT}
    */
   record Task(List<Input> inputs, long outputId, int outputPartition) implements ExchangeCall {
     /** The last column is the partition as a binary int4, and is not stored. */
     public static final int BY_LAST_COLUMN = -1;
 
     public static final int ROUND_ROBIN = -2;
+
+    /** The call only gets its inputs. It runs at once, and its rows go to the proxy. */
+    public static final int NO_OUTPUT = -3;
 
     public long countInputBytes() {
       return inputs.stream().mapToLong(input -> input.byteCount() / input.slice().count()).sum();

@@ -5,10 +5,10 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 
-/** The sizes that follow from {@link Setting#EXCHANGE_MEMORY_BYTES}. */
-public record ExchangeLimits(int memoryBytes) {
+/** An agent's memory and disk space for exchanges, and the sizes that follow from them. */
+public record ExchangeLimits(int memoryBytes, long spillBytes) {
   public static ExchangeLimits fromConfig(ClusterConfig config) {
-    return new ExchangeLimits(config.getInt(Setting.EXCHANGE_MEMORY_BYTES));
+    return new ExchangeLimits(config.getInt(Setting.EXCHANGE_MEMORY_BYTES), config.getLong(Setting.EXCHANGE_SPILL_BYTES));
   }
 
   /** Returns the input size up to which adjacent partitions share a task. */

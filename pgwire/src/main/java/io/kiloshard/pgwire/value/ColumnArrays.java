@@ -1,5 +1,6 @@
 package io.kiloshard.pgwire.value;
 
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -56,6 +57,25 @@ public final class ColumnArrays {
       }
     }
     rowCount += rows.rowCount();
+  }
+
+  /** Appends one row, in which null stands for NULL. */
+  public void appendValues(byte[][] row) {
+    for (int index = 0; index < arrays.length; index++) {
+      byte[] value = row[index];
+      arrays[index].writeInt(value == null ? -1 : value.length);
+      if (value != null) {
+        arrays[index].writeBytes(value);
+      }
+      byteCount += Integer.BYTES + (value == null ? 0 : value.length);
+    }
+    rowCount++;
+  }
+
+  /** As {@link #drainArrays}, for a statement that has no other parameters. */
+  public Parameters drainParameters() {
+    short[] formats = {Parameters.BINARY_FORMAT};
+    return new Parameters(formats, drainArrays(), formats);
   }
 
   /** Returns the arrays, and becomes empty. */

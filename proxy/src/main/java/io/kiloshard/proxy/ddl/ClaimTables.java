@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.proxy.engine.unique.BulkClaimFill;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
@@ -108,7 +109,7 @@ record ClaimTables(CatalogAccess access) {
   }
 
   private CompletableFuture<Void> claimAllRows(ClaimStore store) {
-    return store.claimExistingRows(access.gateway());
+    return new BulkClaimFill(store, access.gateway()).claimAllRows();
   }
 
   private CompletableFuture<?> fillConcurrently(Table table, GlobalUniqueKey key) {
@@ -119,7 +120,7 @@ record ClaimTables(CatalogAccess access) {
     var fill = new ConcurrentClaimFill(new ClaimStore(getCatalog(), table, key), gateway);
     return access
         .pinOwners(BucketSet.ALL)
-        .thenCompose(_ -> fill.catchUp())
+        .thenCompose(_ -> fill.startFill())
         .thenCompose(
             _ ->
                 TableWait.awaitHolders(

@@ -2,6 +2,11 @@ package io.kiloshard.proxy.ddl;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.proxy.engine.exchange.BulkTransfer;
+import io.kiloshard.core.move.ExactText;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.SqlText;
@@ -64,10 +69,51 @@ final class GlobalIndexBackfill {
                 result.rows().decodeRows().stream().map(row -> new String(row[0], UTF_8)).toList());
   }
 
-  /** Records every row in the outbox, one shard at a time. */
-  static CompletableFuture<Void> fillOutbox(ShardGateway gateway, GlobalIndexSql sql) {
-    Table table = sql.table();
+  /** Stores the entries of all rows, or records them in the outbox. Writes must already do that. */
+  static CompletableFuture<Void> addExistingRows(ShardGateway gateway, GlobalIndexSql sql) {
+    return tryTransferEntries(gateway, sql)
+        .thenCompose(
+            isTransferred -> isTransferred ? CompletableFuture.allOf() : fillOutbox(gateway, sql));
+  }
 
+  private static CompletableFuture<Boolean> tryTransferEntries(
+      ShardGateway gateway, GlobalIndexSql sql) {
+    GlobalIndex index = sql.index();
+    Table entries =
+        gateway
+            .getCatalog()
+            .findTable(index.entries())
+            .orElseThrow(GlobalIndexBuilder::createConcurrentChangeError);
+    List<ResultColumn> columns =
+        entries.columns().stream()
+            .limit(index.columns().size() + index.includedColumns().size() + 1L)
+            .map(column -> new ResultColumn(column.name(), column.typeOid(), column.typeName(), null, false))
+            .toList();
+    // Such a key can contain a domain that rejects an old value, which only the feed can store.
+    if (columns.stream()
+        .limit(index.columns().size())
+        .anyMatch(column -> TypeOids.isUserDefined(column.typeOid()))) {
+      return CompletableFuture.completedFuture(false);
+    }
+    // The feeds do not see an entry table that this transaction has created.
+    boolean mayConflict = !gateway.hasStagedCatalog();
+    var definition =
+        new BulkTransfer.Definition(
+            sql.table(),
+            new TableName(sql.table().name().schema(), index.name()),
+            entries,
+            columns,
+            sql.formatInitialEntries(),
+            "pg_catalog.hash_array_extended(ARRAY[e.%s], 0) >> 32 & %s"
+                .formatted(GlobalIndexSql.ENTRY_SHARD_KEY, (1 << BulkTransfer.POSITION_BITS) - 1),
+            rows -> sql.formatStoreInitialEntries(rows, mayConflict));
+    return new BulkTransfer(gateway.withSettings(ExactText.SETTINGS), definition, _ -> {})
+        .tryTransferRows();
+  }
+
+  /** Records every row in the outbox, one shard at a time. */
+  private static CompletableFuture<Void> fillOutbox(ShardGateway gateway, GlobalIndexSql sql) {
+    Table table = sql.table();
     var call =
         new ShardCall(
             new ShardStatement(

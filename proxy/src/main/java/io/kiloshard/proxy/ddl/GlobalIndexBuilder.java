@@ -215,7 +215,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                     .thenCompose(_ -> SnapshotRules.requireCurrentRows(gateway, table.name()))
                     .thenCompose(
                         _ ->
-                            GlobalIndexBackfill.fillOutbox(
+                            GlobalIndexBackfill.addExistingRows(
                                 refreshGateway(), findIndex(getCatalog(), index.entries())))
                     .thenCompose(
                         _ ->

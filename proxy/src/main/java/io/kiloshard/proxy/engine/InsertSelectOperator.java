@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.engine;
 
+import java.util.stream.Gatherers;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -20,10 +23,17 @@ final class InsertSelectOperator implements Operator {
   static final int VALUES_PER_CHUNK = 16_000;
   static final int BYTES_PER_CHUNK = 4 << 20;
 
+  /** A shard's statement costs about as much as 100 of its rows. */
+  private static final int ROWS_PER_ARRAY_CHUNK = 32_000;
+
+  /** INSERT ... VALUES of fewer rows invalidates only the cached pages that it changes. */
+  private static final int MIN_ARRAY_ROW_COUNT = WriteScope.MAX_LISTED_ROWS + 1;
+
   private final QueryEngine engine;
   private final InsertChunks chunks;
   private final Operator source;
   private final int[] columnTypes;
+  private final @Nullable ArrayInsert arrayInsert;
   private final int rowsPerChunk;
 
   InsertSelectOperator(QueryEngine engine, InsertChunks chunks, Operator source) {
@@ -31,7 +41,8 @@ final class InsertSelectOperator implements Operator {
     this.chunks = chunks;
     this.source = source;
     columnTypes = chunks.columnTypes();
-    rowsPerChunk = VALUES_PER_CHUNK / columnTypes.length;
+    arrayInsert = ArrayInsert.create(chunks);
+    rowsPerChunk = arrayInsert == null ? VALUES_PER_CHUNK / columnTypes.length : ROWS_PER_ARRAY_CHUNK;
   }
 
   @Override
@@ -107,12 +118,13 @@ final class InsertSelectOperator implements Operator {
         context.getGateway().makeWritesUndoable();
       }
       return insertPendingRows()
-          .exceptionally(
-              failure -> {
-                throw ForeignKeyErrors.translateSelfReference(
-                    SqlException.from(failure), chunks.table());
-              })
+          .exceptionally(this::translateFailure)
           .thenCompose(_ -> acceptRows(rows.sliceRows(freeCount, rows.rowCount())));
+    }
+
+    /** For a chunk that others follow. */
+    private Void translateFailure(Throwable failure) {
+      throw ForeignKeyErrors.translateSelfReference(SqlException.from(failure), chunks.table());
     }
 
     CompletableFuture<Void> insertPendingRows() {
@@ -122,11 +134,37 @@ final class InsertSelectOperator implements Operator {
       if (upsertedKeys != null) {
         upsertedKeys.addChunk(pendingRows);
       }
+      List<byte[][]> rows = List.copyOf(pendingRows);
+      pendingRows.clear();
+      pendingBytes = 0;
+      if (arrayInsert == null || rows.size() < MIN_ARRAY_ROW_COUNT) {
+        return insertValues(rows);
+      }
+      return arrayInsert
+          .tryInsertRows(context, rows)
+          .thenCompose(
+              storedCount -> {
+                insertedCount += storedCount.orElse(0);
+                return storedCount.isPresent()
+                    ? CompletableFuture.allOf()
+                    : rows.size() * columnTypes.length > VALUES_PER_CHUNK
+                        ? insertValues(rows).exceptionally(this::translateFailure)
+                        : insertValues(rows);
+              });
+    }
+
+    private CompletableFuture<Void> insertValues(List<byte[][]> rows) {
+      return Futures.runSequentially(
+          rows.stream().gather(Gatherers.windowFixed(VALUES_PER_CHUNK / columnTypes.length)).toList(),
+          this::insertChunk);
+    }
+
+    private CompletableFuture<Void> insertChunk(List<byte[][]> rows) {
       int index = chunks.clientTypes().length;
       var arguments =
           InsertArguments.extendParameters(
-              chunks.clientTypes(), clientParameters, pendingRows.size() * columnTypes.length);
-      for (byte[][] row : pendingRows) {
+              chunks.clientTypes(), clientParameters, rows.size() * columnTypes.length);
+      for (byte[][] row : rows) {
         for (int columnIndex = 0; columnIndex < row.length; columnIndex++, index++) {
           if (chunks.untypedColumnIndexes().contains(columnIndex)
               || chunks.usesTextFormat(columnIndex)) {
@@ -136,9 +174,7 @@ final class InsertSelectOperator implements Operator {
           }
         }
       }
-      RenumberedSql chunk = chunks.renderChunk(pendingRows.size());
-      pendingRows.clear();
-      pendingBytes = 0;
+      RenumberedSql chunk = chunks.renderChunk(rows.size());
       return engine
           .prepare(context, chunk.sql(), chunk.selectTypes(arguments.types()))
           .thenCompose(

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
@@ -123,6 +124,20 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public int findOwner(int bucket) {
     return getRouting().getOwner(bucket);
+  }
+
+  @Override
+  public int countAgents() {
+    return (int)
+        getClient().getView().getRoutingTable().shards().stream()
+            .map(shard -> shard.getPrimaryNode().agentName())
+            .distinct()
+            .count();
+  }
+
+  @Override
+  public ExchangeLimits getExchangeLimits() {
+    return getClient().getView().getExchangeLimits();
   }
 
   @Override

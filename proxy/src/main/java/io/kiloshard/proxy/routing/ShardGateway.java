@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
@@ -61,6 +62,11 @@ public interface ShardGateway extends ScatterGateway {
 
   /** Returns the shard that owns {@code bucket} by the routing table, which can be out of date. */
   int findOwner(int bucket);
+
+  /** Returns the number of agents with a primary shard, by the routing table. */
+  int countAgents();
+
+  ExchangeLimits getExchangeLimits();
 
   /** Runs a statement on the owner of one bucket. */
   CompletableFuture<Result> execute(int bucket, ShardCall call);

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
@@ -41,6 +42,7 @@ public final class ClusterView {
 
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
+  private final ExchangeLimits exchangeLimits;
   private final int agentLoopCount;
 
   /** The shards that some event loop has seen unavailable for longer than a restart takes. */
@@ -64,6 +66,7 @@ public final class ClusterView {
   public ClusterView(ClusterClock clock, ClusterConfig config) {
     this.clock = clock;
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
+    exchangeLimits = ExchangeLimits.fromConfig(config);
     agentLoopCount = config.getInt(Setting.AGENT_EVENT_LOOPS);
     proxyLoopCount = config.getNodes(Role.PROXY).size() * config.getInt(Setting.PROXY_EVENT_LOOPS);
     lostAgentMillis = config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS);
@@ -94,6 +97,10 @@ public final class ClusterView {
 
   int getAgentLoopCount() {
     return agentLoopCount;
+  }
+
+  public ExchangeLimits getExchangeLimits() {
+    return exchangeLimits;
   }
 
   public long getAdvisoryLeaseMillis() {

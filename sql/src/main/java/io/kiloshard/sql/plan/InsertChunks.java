@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param untypedColumnIndexes literals such as 'today' become untyped parameters, as each
  *     repetition would need a probe
  * @param conflictKey null unless ON CONFLICT DO UPDATE can run in several chunks
+ * @param arrayText a faster statement for large chunks, if there is one
  */
 public record InsertChunks(
     Table table,
@@ -30,7 +31,8 @@ public record InsertChunks(
     Map<Integer, String> literals,
     Set<Integer> untypedColumnIndexes,
     boolean updatesOnConflict,
-    @Nullable ConflictKey conflictKey) {
+    @Nullable ConflictKey conflictKey,
+    @Nullable ArrayInsertText arrayText) {
 
   /** Tests whether the values of a column travel as text, because its type has no binary format. */
   public boolean usesTextFormat(int columnIndex) {

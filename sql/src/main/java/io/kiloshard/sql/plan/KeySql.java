@@ -131,6 +131,15 @@ public record KeySql(Table table, GlobalUniqueKey key) {
 
   /** Returns the first expression of {@link #formatKeyColumns}. */
   public String formatDigest(String qualifier) {
+    return formatDigest(qualifier, "::pg_catalog.text");
+  }
+
+  /** As {@link #formatDigest}, with the type {@code uuid}. */
+  public String formatUuidDigest(String qualifier) {
+    return formatDigest(qualifier, "");
+  }
+
+  private String formatDigest(String qualifier, String cast) {
     String text =
         key.parts().stream()
             .map(
@@ -143,8 +152,8 @@ public record KeySql(Table table, GlobalUniqueKey key) {
                                 qualifyColumns(part.expression(), qualifier))))
             .collect(joining(" || ',' || "));
     String digest =
-        "pg_catalog.encode(pg_catalog.substr(pg_catalog.sha256(pg_catalog.convert_to(%s, 'UTF8')), 1, %d), 'hex')::pg_catalog.uuid::pg_catalog.text"
-            .formatted(text, DIGEST_BYTES);
+        "pg_catalog.encode(pg_catalog.substr(pg_catalog.sha256(pg_catalog.convert_to(%s, 'UTF8')), 1, %d), 'hex')::pg_catalog.uuid%s"
+            .formatted(text, DIGEST_BYTES, cast);
     return formatIfIndexed(digest, qualifier);
   }
 

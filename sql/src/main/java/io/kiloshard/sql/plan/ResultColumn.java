@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import java.util.Set;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import java.util.List;
@@ -15,23 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResultColumn(
     String name, int typeOid, String typeName, @Nullable String collation, boolean isComparable) {
-  private static final int TEXT_ARRAY = 1009;
-
   /** The text of these types is slow to convert or depends on the session's settings. */
-  private static final Map<Integer, Integer> BINARY_ARRAY_TYPES =
-      Map.ofEntries(
-          Map.entry(TypeOids.BYTEA, 1001),
-          Map.entry(TypeOids.INT2, 1005),
-          Map.entry(TypeOids.INT4, 1007),
-          Map.entry(TypeOids.INT8, 1016),
-          Map.entry(TypeOids.FLOAT4, 1021),
-          Map.entry(TypeOids.FLOAT8, 1022),
-          Map.entry(TypeOids.TIMESTAMP, 1115),
-          Map.entry(TypeOids.DATE, 1182),
-          Map.entry(TypeOids.TIMESTAMPTZ, 1185),
-          Map.entry(TypeOids.INTERVAL, 1187),
-          Map.entry(TypeOids.NUMERIC, 1231),
-          Map.entry(TypeOids.UUID, 2951));
+  private static final Set<Integer> BINARY_TYPES =
+      Set.of(TypeOids.BYTEA, TypeOids.INT2, TypeOids.INT4, TypeOids.INT8, TypeOids.FLOAT4, TypeOids.FLOAT8, TypeOids.TIMESTAMP, TypeOids.DATE, TypeOids.TIMESTAMPTZ, TypeOids.INTERVAL, TypeOids.NUMERIC, TypeOids.UUID);
 
   /** Tests whether equal values stay equal under every implicit cast and every collation. */
   public boolean hasStableEquality() {
@@ -46,7 +33,7 @@ public record ResultColumn(
 
   /** Tests whether values travel between steps in binary format. Others travel as text. */
   public boolean isBinary() {
-    return BINARY_ARRAY_TYPES.containsKey(typeOid);
+    return BINARY_TYPES.contains(typeOid);
   }
 
   /** Returns the element type of the array parameter that carries the column to later steps. */
@@ -55,7 +42,7 @@ public record ResultColumn(
   }
 
   public int getArrayType() {
-    return BINARY_ARRAY_TYPES.getOrDefault(typeOid, TEXT_ARRAY);
+    return TypeOids.findArrayType(getElementType());
   }
 
   public static List<Integer> listElementTypes(List<ResultColumn> columns) {

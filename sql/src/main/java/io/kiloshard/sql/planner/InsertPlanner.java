@@ -2,6 +2,8 @@ package io.kiloshard.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.sql.analysis.WriteReach;
+import io.kiloshard.sql.plan.ArrayInsertText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
@@ -175,10 +177,11 @@ final class InsertPlanner {
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     literals.keySet().removeAll(untypedIndexes);
+    Table table = requireNonNull(statement.analysis().findTarget());
     return new InsertSelectNode(
         planner.planPart(query, types).root(),
         new InsertChunks(
-            requireNonNull(statement.analysis().findTarget()),
+            table,
             sql.substring(insert.table().span().start(), insert.sourceSpan().start()),
             new SqlTemplate(sql.substring(insert.sourceSpan().end(), insert.span().end())),
             types,
@@ -189,7 +192,10 @@ final class InsertPlanner {
             !insert.getAssignments().isEmpty(),
             insert.getAssignments().isEmpty()
                 ? null
-                : ConflictKey.findKey(statement.analysis(), columnTypes)));
+                : ConflictKey.findKey(statement.analysis(), columnTypes),
+            untypedIndexes.isEmpty() && !WriteReach.observesInsertParts(statement.analysis().catalog(), table)
+                ? ArrayInsertText.create(insert, table, columnTypes, literals)
+                : null));
   }
 
   private static int[] listColumnTypes(Description description) {

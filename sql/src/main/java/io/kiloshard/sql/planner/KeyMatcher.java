@@ -2,6 +2,7 @@ package io.kiloshard.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
@@ -14,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the values of a global unique key that a proxy can decode without a shard. */
-final class KeyMatcher {
+public final class KeyMatcher {
   /** Returns the literal or parameter that a statement gives to a column, or null. */
   interface ValueFinder {
     @Nullable KeyValue findValue(String columnName, KeyKind kind);
@@ -26,16 +27,24 @@ final class KeyMatcher {
    * Returns null unless the index covers every row, and compares plain columns as the operator =
    * does.
    */
-  static @Nullable KeyValues matchKey(Table table, GlobalUniqueKey key, ValueFinder finder) {
-    return key.predicate() == null
-            && key.parts().stream()
-                .allMatch(
-                    part -> part.column() != null && !part.operandType().name().equals("bpchar"))
-        ? matchColumns(table, listColumnNames(key), finder)
-        : null;
+  public static @Nullable List<KeyKind> findKinds(Table table, GlobalUniqueKey key) {
+    if (key.predicate() != null
+        || key.parts().stream()
+            .anyMatch(part -> part.column() == null || part.operandType().name().equals("bpchar"))) {
+      return null;
+    }
+    List<KeyKind> kinds =
+        listColumnNames(key).stream()
+            .flatMap(name -> Stream.ofNullable(findKind(table.findColumn(name).orElseThrow())))
+            .toList();
+    return kinds.size() == key.parts().size() ? kinds : null;
   }
 
-  static List<String> listColumnNames(GlobalUniqueKey key) {
+  static @Nullable KeyValues matchKey(Table table, GlobalUniqueKey key, ValueFinder finder) {
+    return findKinds(table, key) == null ? null : matchColumns(table, listColumnNames(key), finder);
+  }
+
+  public static List<String> listColumnNames(GlobalUniqueKey key) {
     return key.parts().stream().map(part -> requireNonNull(part.column())).toList();
   }
 

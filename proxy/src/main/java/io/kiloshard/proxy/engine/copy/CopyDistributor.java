@@ -2,6 +2,8 @@ package io.kiloshard.proxy.engine.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.proxy.engine.bulk.NewKeyClaims;
+import io.kiloshard.proxy.engine.bulk.ColumnValues;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -46,6 +48,9 @@ final class CopyDistributor {
   private final SuppliedColumns supplied;
   private final ShardStatement statement;
 
+  /** Null if every batch needs {@link CopyAsInsert}. */
+  private final @Nullable NewKeyClaims claims;
+
   /** Set if a supplied value could equal the client's NULL marker, which text cannot escape. */
   private final @Nullable TextCodec nullConverter;
 
@@ -63,6 +68,10 @@ final class CopyDistributor {
     table = plan.table();
     options = plan.options();
     supplied = new SuppliedColumns(table, plan.columns(), options.isBinary());
+    claims =
+        table.kind() == Table.Kind.REFERENCE && table.hasTrait(Table.Trait.TRIGGERS)
+            ? null
+            : NewKeyClaims.create(table, plan.columns());
     var columns = new ArrayList<>(supplied.getNames());
     suppliedKeyIndex = columns.indexOf(table.shardKey());
     keyFieldIndex = table.shardKey() == null ? -1 : plan.columns().indexOf(table.shardKey());
@@ -89,20 +98,23 @@ final class CopyDistributor {
     if (batch.getRowCount() == 0) {
       return CompletableFuture.completedFuture(0L);
     }
-    if (!table.globalUniqueKeys().isEmpty()
-        || table.kind() == Table.Kind.REFERENCE && table.hasTrait(Table.Trait.TRIGGERS)) {
-      return new CopyAsInsert(plan, context)
-          .insertRows(
-              IntStream.range(0, batch.getRowCount())
-                  .mapToObj(rowIndex -> readRow(batch, rowIndex))
-                  .toList());
+    if (claims == null) {
+      return insertRows(batch);
     }
     return supplied
         .generateValues(plan.engine(), context, batch.getRowCount())
-        .thenCompose(values -> sendRows(batch, values));
+        .thenCompose(values -> sendRows(batch, values, claims));
   }
 
-  private CompletableFuture<Long> sendRows(Batch batch, SuppliedColumns.Values values) {
+  private CompletableFuture<Long> insertRows(Batch batch) {
+    return new CopyAsInsert(plan, context)
+        .insertRows(
+            IntStream.range(0, batch.getRowCount())
+                .mapToObj(rowIndex -> readRow(batch, rowIndex))
+                .toList());
+  }
+
+  private CompletableFuture<Long> sendRows(Batch batch, SuppliedColumns.Values values, NewKeyClaims keys) {
     ShardGateway gateway = context.getGateway();
     if (!table.isDistributed()) {
       int[] rowIndexes = IntStream.range(0, batch.getRowCount()).toArray();
@@ -124,10 +136,32 @@ final class CopyDistributor {
     if (rows.getBuckets().size() > 1) {
       WriteReach.checkTransitionTables(gateway.getCatalog(), table, WriteRules.Event.INSERT);
     }
-    return Futures.mapConcurrently(
-            gateway.splitByShard(rows.getBuckets()),
-            part -> sendPart(batch, values, rows, buckets, part))
-        .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+    return keys.tryClaimKeys(gateway, batch.getRowCount(), name -> getColumn(batch, values, name))
+        .thenCompose(
+            isClaimed ->
+                isClaimed
+                    ? Futures.mapConcurrently(
+                            gateway.splitByShard(rows.getBuckets()),
+                            part -> sendPart(batch, values, rows, buckets, part))
+                        .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum())
+                    : insertRows(batch));
+  }
+
+  /** {@code name} is a column of the input, or the shard key. */
+  private ColumnValues getColumn(Batch batch, SuppliedColumns.Values values, String name) {
+    int fieldIndex = plan.columns().indexOf(name);
+    return new ColumnValues(
+        table.findColumn(name).orElseThrow().typeOid(),
+        options.isBinary(),
+        rowIndex -> {
+          try {
+            return fieldIndex < 0
+                ? values.encodeRow(rowIndex, Buckets.HOME_BUCKET)[suppliedKeyIndex]
+                : readField(batch, rowIndex, fieldIndex);
+          } catch (SqlException error) {
+            throw describeRowError(error, batch, rowIndex);
+          }
+        });
   }
 
   /** As with any write of a reference table, the home copy orders the writers of one key. */
@@ -186,11 +220,15 @@ final class CopyDistributor {
       try {
         buckets[rowIndex] = routeRow(router, keyColumn, batch, values, rowIndex);
       } catch (SqlException error) {
-        throw CopyErrors.addLine(
-            findMissingField(batch, rowIndex).orElse(error), table, batch.lineNumbers()[rowIndex]);
+        throw describeRowError(error, batch, rowIndex);
       }
     }
     return buckets;
+  }
+
+  private SqlException describeRowError(SqlException error, Batch batch, int rowIndex) {
+    return CopyErrors.addLine(
+        findMissingField(batch, rowIndex).orElse(error), table, batch.lineNumbers()[rowIndex]);
   }
 
   /** An empty line or another delimiter is the likelier cause of an invalid key. */
@@ -244,8 +282,7 @@ final class CopyDistributor {
           .mapToObj(index -> readField(batch, rowIndex, index))
           .toArray(byte[][]::new);
     } catch (SqlException error) {
-      throw CopyErrors.addLine(
-          findMissingField(batch, rowIndex).orElse(error), table, batch.lineNumbers()[rowIndex]);
+      throw describeRowError(error, batch, rowIndex);
     }
   }
 

@@ -65,11 +65,12 @@ public final class ExchangeExecution {
   private CompletableFuture<Result> runNextStage() {
     int stageIndex = outputs.size();
     ExchangeStage stage = node.stages().get(stageIndex);
-    var output = new StageOutput(stage);
+    var output = new StageOutput();
     var runner =
         new StageRunner(
             gateway,
             limits,
+            node.stages(),
             List.copyOf(outputs),
             output,
             selectFormats(stage),

@@ -23,26 +23,26 @@ record PartitionRange(int start, int end, Slice slice) {
   }
 
   /**
-   * Covers all partitions by at least one range. A range exceeds {@code maxBytes} of the {@code
+   * Covers these partitions by at least one range. A range exceeds {@code maxBytes} of the {@code
    * inputs} only if it has a single partition with rows.
    */
-  static List<PartitionRange> dividePartitions(List<PartitionSizes> inputs, long maxBytes) {
+  List<PartitionRange> divideRange(List<PartitionSizes> inputs, long maxBytes) {
     var ranges = new ArrayList<PartitionRange>();
-    int start = 0;
+    int rangeStart = start;
     long rangeBytes = 0;
-    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+    for (int partition = start; partition < end; partition++) {
       long byteCount = 0;
       for (PartitionSizes input : inputs) {
         byteCount += input.countBytes(partition, partition + 1);
       }
       if (rangeBytes > 0 && byteCount > 0 && rangeBytes + byteCount > maxBytes) {
-        ranges.add(new PartitionRange(start, partition));
-        start = partition;
+        ranges.add(new PartitionRange(rangeStart, partition));
+        rangeStart = partition;
         rangeBytes = 0;
       }
       rangeBytes += byteCount;
     }
-    ranges.add(new PartitionRange(start, PARTITION_COUNT));
+    ranges.add(new PartitionRange(rangeStart, end));
     return ranges;
   }
 }

@@ -19,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 final class StageOutput {
   private static final int MAX_RELEASE_ATTEMPTS = 60;
 
-  final ExchangeStage stage;
   final long exchangeId = Environment.getRandom().nextLong();
   final PartitionSizes sizes = new PartitionSizes();
 
@@ -27,10 +26,6 @@ final class StageOutput {
   private final Set<Integer> usedShardIds = new HashSet<>();
 
   private final Set<Integer> shardIdsWithRows = new TreeSet<>();
-
-  StageOutput(ExchangeStage stage) {
-    this.stage = stage;
-  }
 
   /** Must precede the first fetch from a task's portal. */
   void addShard(int shardId) {
@@ -43,15 +38,15 @@ final class StageOutput {
     }
   }
 
-  ExchangeCall.Input createInput(PartitionRange range, int batchBytes) {
+  ExchangeCall.Input createInput(PartitionRange range, int batchBytes, int firstParameterIndex, List<ResultColumn> columns) {
     long byteCount = sizes.countBytes(range.start(), range.end());
     return new ExchangeCall.Input(
         new ExchangeCall.Partitions(exchangeId, range.start(), range.end()),
         byteCount == 0 ? List.of() : List.copyOf(shardIdsWithRows),
         byteCount,
         batchBytes,
-        stage.firstParameterIndex(),
-        ResultColumn.listElementTypes(stage.columns()),
+        firstParameterIndex,
+        ResultColumn.listElementTypes(columns),
         range.slice());
   }
 

@@ -50,6 +50,8 @@ final class StageRunner {
 
   private final ShardGateway gateway;
   private final ExchangeLimits limits;
+  private final List<ExchangeStage> stages;
+  private final ExchangeStage stage;
   private final List<StageOutput> earlierOutputs;
   private final StageOutput output;
   private final ExchangeStage.Variant variant;
@@ -70,7 +72,7 @@ final class StageRunner {
   private @Nullable SqlException failure;
 
   /**
-   * Creates a runner.
+   * Creates a runner for the stage that follows those of {@code earlierOutputs}.
    *
    * @param parameters all parameters of the plan, with the result formats of this stage
    * @param isBroadcast whether a later task reads all rows of {@code output}
@@ -79,6 +81,7 @@ final class StageRunner {
   StageRunner(
       ShardGateway gateway,
       ExchangeLimits limits,
+      List<ExchangeStage> stages,
       List<StageOutput> earlierOutputs,
       StageOutput output,
       Parameters parameters,
@@ -87,16 +90,18 @@ final class StageRunner {
     this.isSorted = isSorted;
     this.gateway = gateway;
     this.limits = limits;
+    this.stages = stages;
+    stage = stages.get(earlierOutputs.size());
     this.earlierOutputs = earlierOutputs;
     this.output = output;
     maxOutputBytes = isBroadcast ? limits.memoryBytes() : Long.MAX_VALUE;
-    ExchangeStage.KeyFilter filter = output.stage.keyFilter();
+    ExchangeStage.KeyFilter filter = stage.keyFilter();
     variant =
         filter != null
                 && earlierOutputs.get(filter.partnerIndex()).sizes.getTotalBytes()
                     <= filter.maxPartnerBytes()
             ? filter.variant()
-            : output.stage.variant();
+            : stage.variant();
     ShardQuery query = variant.query();
     resolver = new BucketResolver(query.parameterTypes(), parameters);
     statement = query.statement().appendSql(formatLimit(resolveRange()));
@@ -110,11 +115,11 @@ final class StageRunner {
         + rowCount
         + " bytes="
         + output.sizes.getTotalBytes()
-        + (variant.equals(output.stage.variant()) ? "" : " key_filter=on");
+        + (variant.equals(stage.variant()) ? "" : " key_filter=on");
   }
 
   RowRange resolveRange() {
-    return resolver.resolveRange(output.stage.range());
+    return resolver.resolveRange(stage.range());
   }
 
   /** Completes when all tasks have ended, also after a failure. */
@@ -198,10 +203,10 @@ final class StageRunner {
     long shareBytes = Math.max(partitionedBytes / shardCount * 17 / 16, MIN_TASK_BYTES);
     // Every task receives the broadcast rows again, which must not take most of its time.
     long targetBytes =
-        output.stage.rescansInputs()
+        stage.rescansInputs()
             ? Math.max(Math.min(RESCANNING_TASK_BYTES, limits.getTaskBytes()), broadcastBytes / 16)
             : Math.min(shareBytes, Math.max(limits.getTaskBytes(), broadcastBytes));
-    return PartitionRange.dividePartitions(
+    return PartitionRange.ALL.divideRange(
         partitioned, Math.min(targetBytes, limits.memoryBytes() - broadcastBytes));
   }
 
@@ -234,7 +239,7 @@ final class StageRunner {
 
   private CompletableFuture<Boolean> storeRows(int shardId, Task task, Result portal) {
     output.addShard(shardId);
-    if (output.stage.distribution() == ExchangeStage.Distribution.RESULT) {
+    if (stage.distribution() == ExchangeStage.Distribution.RESULT) {
       resultParts.add(new ResultPart(shardId, task.outputPartition()));
     }
     return Results.consumeBatches(
@@ -297,16 +302,17 @@ final class StageRunner {
                     case PARTITIONS -> new PartitionRange(range.start(), range.end());
                     case SLICES -> range;
                   };
+              ExchangeStage source = stages.get(input.stageIndex());
               return earlierOutputs
                   .get(input.stageIndex())
-                  .createInput(read, limits.getBatchBytes());
+                  .createInput(read, limits.getBatchBytes(), source.firstParameterIndex(), source.columns());
             })
         .toList();
   }
 
   private Task createTask(PartitionRange range, int partIndex) {
     int partition =
-        switch (output.stage.distribution()) {
+        switch (stage.distribution()) {
           case HASH -> Task.BY_LAST_COLUMN;
           case ROUND_ROBIN -> Task.ROUND_ROBIN;
           case SINGLE -> 0;

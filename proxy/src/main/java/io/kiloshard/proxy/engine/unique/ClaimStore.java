@@ -226,11 +226,6 @@ public final class ClaimStore {
     return new EarlyClaims.Key(sql.key().claims(), digest, shardKey);
   }
 
-  /** Fills an empty claim table. Fails with 23505 if two rows have the same key. */
-  public CompletableFuture<Void> claimExistingRows(ShardGateway gateway) {
-    return visitRows(gateway, BucketSet.ALL, claims -> claimBatch(gateway, claims));
-  }
-
   /** Passes the keys of the rows in {@code buckets} to {@code action}, one batch at a time. */
   CompletableFuture<Void> visitRows(
       ShardGateway gateway,

@@ -51,13 +51,29 @@ public final class ConcurrentClaimFill {
   /**
    * For each shard's buckets, the condition for the rows that the passes so far can have missed.
    */
-  private Map<BucketSet, String> conditions = Map.of(BucketSet.ALL, "true");
+  private Map<BucketSet, String> conditions = Map.of();
 
   private long passRowCount;
 
   public ConcurrentClaimFill(ClaimStore store, ShardGateway gateway) {
     this.store = store;
     this.gateway = gateway.withoutValidation();
+  }
+
+  /** Claims nearly all rows in bulk, and then catches up. */
+  public CompletableFuture<Void> startFill() {
+    return readChangeConditions()
+        .thenCompose(
+            changed ->
+                new BulkClaimFill(store, gateway)
+                    .claimDistinctKeys()
+                    .thenAccept(
+                        remaining -> {
+                          changed.replaceAll(
+                              (_, condition) -> "(%s OR %s)".formatted(condition, remaining));
+                          conditions = changed;
+                        }))
+        .thenCompose(_ -> catchUp());
   }
 
   /** Runs passes until one is short, or is not clearly shorter than the previous one. */
@@ -68,7 +84,7 @@ public final class ConcurrentClaimFill {
   /** Requires a SHARE lock on the table. Fails with 23505 if two rows have the same key. */
   public CompletableFuture<Void> finishFill() {
     if (hasTooManyConflicts()) {
-      return store.claimExistingRows(gateway);
+      return store.visitRows(gateway, BucketSet.ALL, claims -> store.claimBatch(gateway, claims));
     }
     return visitRows(conditions, claims -> store.claimBatch(gateway, claims))
         .thenCompose(
@@ -87,16 +103,11 @@ public final class ConcurrentClaimFill {
       return CompletableFuture.allOf();
     }
     passRowCount = 0;
-    return gateway
-        .scatterCall(BucketSet.ALL, _ -> READ_HORIZON)
+    return readChangeConditions()
         .thenCompose(
-            horizons -> {
+            changed -> {
               Map<BucketSet, String> missed = conditions;
-              conditions =
-                  horizons.stream()
-                      .collect(
-                          Collectors.toMap(
-                              ShardResult::buckets, ConcurrentClaimFill::formatChangeCondition));
+              conditions = changed;
               return visitRows(missed, this::insertClaims);
             })
         .thenCompose(
@@ -104,6 +115,19 @@ public final class ConcurrentClaimFill {
                 passRowCount > MAX_LOCKED_ROW_COUNT && passRowCount < previousRowCount * 0.9
                     ? runPasses(passRowCount)
                     : CompletableFuture.allOf());
+  }
+
+  /** Returns, for each shard's buckets, the condition for the rows that change from now on. */
+  private CompletableFuture<Map<BucketSet, String>> readChangeConditions() {
+    return gateway
+        .scatterCall(BucketSet.ALL, _ -> READ_HORIZON)
+        .thenApply(
+            horizons ->
+                new HashMap<>(
+                    horizons.stream()
+                        .collect(
+                            Collectors.toMap(
+                                ShardResult::buckets, ConcurrentClaimFill::formatChangeCondition))));
   }
 
   /** A frozen row whose ID has wrapped around into that range is only claimed again. */

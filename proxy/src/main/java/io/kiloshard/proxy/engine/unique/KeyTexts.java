@@ -3,6 +3,7 @@ package io.kiloshard.proxy.engine.unique;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.proxy.engine.bulk.KeyValueTexts;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.pgwire.value.ArrayValues;
@@ -85,7 +86,7 @@ final class KeyTexts {
       decoders.add(
           index ->
               index == arrayPartIndex
-                  ? decodeValue(key.kinds().get(index), elementType, isBinary, element)
+                  ? KeyValueTexts.decodeValue(key.kinds().get(index), elementType, isBinary, element)
                   : decodePart(key, index, resolver));
     }
     return decoders;
@@ -106,7 +107,7 @@ final class KeyTexts {
 
   private static @Nullable String decodePart(KeyValues key, int index, BucketResolver resolver) {
     KeyValue value = key.values().get(index);
-    return decodeValue(
+    return KeyValueTexts.decodeValue(
         key.kinds().get(index),
         getType(value, resolver),
         resolver.isBinary(value),
@@ -115,24 +116,5 @@ final class KeyTexts {
 
   private static int getType(KeyValue value, BucketResolver resolver) {
     return value instanceof KeyValue.Constant ? TypeOids.UNKNOWN : resolver.getType(value);
-  }
-
-  /** Returns the text that PostgreSQL prints for the value, or null if that is not certain. */
-  private static @Nullable String decodeValue(
-      KeyKind kind, int typeOid, boolean isBinary, byte @Nullable [] value) {
-    if (value == null
-        || ShardKeys.getBucket(kind.getTypeOid(), typeOid, isBinary, value) == ShardKeys.UNKNOWN) {
-      return null;
-    }
-    return switch (kind) {
-      case TEXT -> new String(value, UTF_8);
-      case INTEGER, ID ->
-          Long.toString(ValueDecoder.decodeLong(typeOid, isBinary, value).orElseThrow());
-      case UUID -> {
-        ByteBuffer bytes =
-            ByteBuffer.wrap(requireNonNull(ValueDecoder.decodeUuid(typeOid, isBinary, value)));
-        yield new UUID(bytes.getLong(), bytes.getLong()).toString();
-      }
-    };
   }
 }
