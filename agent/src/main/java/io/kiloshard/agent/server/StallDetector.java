@@ -101,7 +101,7 @@ final class StallDetector {
         yield (transaction == null || transaction.mayBegin()) && execute.call().copyData() == null;
       }
       case ShardRequest.Describe describe -> describe.transaction() == null;
-      case ReserveCut _ -> true;
+      case ReserveCut _, ShardRequest.RetainSnapshot _, ShardRequest.LeaseHistory _ -> true;
       default -> false;
     };
   }
@@ -152,7 +152,7 @@ final class StallDetector {
   private void refuseIfWithoutEffect(PendingRequest request) {
     if (request instanceof PendingStatement statement
         && statement.request.transaction() == null
-        && !statement.running
+        && !statement.isRunning()
         && statement.abortHandler == null) {
       ShardReply refusal = findRefusal(statement.request);
       if (refusal != null) {
