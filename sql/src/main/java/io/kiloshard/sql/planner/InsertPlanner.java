@@ -194,7 +194,7 @@ final class InsertPlanner {
                 ? null
                 : ConflictKey.findKey(statement.analysis(), columnTypes),
             untypedIndexes.isEmpty() && !WriteReach.observesInsertParts(statement.analysis().catalog(), table)
-                ? ArrayInsertText.create(insert, table, columnTypes, literals)
+                ? ArrayInsertPlanner.planInsert(insert, table, columnTypes, literals)
                 : null));
   }
 
