@@ -50,7 +50,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ScatterGateway asOneRead() {
-    return Round.UNVALIDATED_KEY.equals(getReadKey())
+    return getReadKey() != null && !(getReadKey() instanceof CommitWatch)
         ? this
         : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
   }
@@ -268,8 +268,17 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public void restrictToPartition(long partitionHash) {
-    getSession().getStatement().reads.readSet.restrictToPartition(getReadKey(), partitionHash);
+  public ScatterGateway restrictToPartition(long partitionHash) {
+    if (getReadKey() instanceof CommitWatch) {
+      return this;
+    }
+    var gateway = (RoutingGateway) asOneRead();
+    getSession()
+        .getStatement()
+        .reads
+        .readSet
+        .restrictToPartition(gateway.getReadKey(), partitionHash);
+    return gateway;
   }
 
   @Override
@@ -342,6 +351,14 @@ abstract class RoutingGateway implements ShardGateway {
   public boolean canSpeculate() {
     StatementState statement = getSession().getStatement();
     return statement.reads.isUnused() && !statement.readsAtTimestamp();
+  }
+
+  @Override
+  public void expectLaterQueries() {
+    TimestampRead timestampRead = getSession().getStatement().timestampRead;
+    if (timestampRead != null) {
+      timestampRead.expectLaterQueries();
+    }
   }
 
   @Override
