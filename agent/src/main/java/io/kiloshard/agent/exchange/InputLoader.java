@@ -35,7 +35,9 @@ final class InputLoader {
     this.store = store;
     this.peers = peers;
     long heapBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COUNTED_BYTE;
-    limits = new ExchangeLimits((int) Math.min(configured.memoryBytes(), heapBytes), configured.spillBytes());
+    limits =
+        new ExchangeLimits(
+            (int) Math.min(configured.memoryBytes(), heapBytes), configured.spillBytes());
 
     memory = new Semaphore(limits.memoryBytes());
   }

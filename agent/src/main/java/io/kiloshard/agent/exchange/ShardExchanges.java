@@ -140,7 +140,9 @@ public final class ShardExchanges {
       RunningTask task, CompletableFuture<ShardReply> step) {
     return step.whenComplete(
         (reply, _) -> {
-          if (!(reply instanceof Completed completed && completed.portalId() != 0 && task.hasOutput())) {
+          if (!(reply instanceof Completed completed
+              && completed.portalId() != 0
+              && task.hasOutput())) {
             tasks.remove(task);
           }
         });

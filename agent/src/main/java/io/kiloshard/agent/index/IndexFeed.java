@@ -1,7 +1,5 @@
 package io.kiloshard.agent.index;
 
-import java.util.HashSet;
-import java.util.ArrayList;
 import io.kiloshard.agent.cache.IndexBacklog;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -21,6 +19,8 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,8 +49,8 @@ public final class IndexFeed {
   private static final int FAST_ROUND_LAG_COUNT = 48;
 
   /**
-   * A transfer waits for a slot and a flush on every shard, so a backlog gets several reads in each.
-   * The second limit bounds the memory of an agent with many shards.
+   * A transfer waits for a slot and a flush on every shard, so a backlog gets several reads in
+   * each. The second limit bounds the memory of an agent with many shards.
    */
   private static final int MAX_READS_PER_TRANSFER = 16;
 
@@ -313,7 +313,10 @@ public final class IndexFeed {
     }
     Set<Long> partitionHashes =
         outbox.isReady
-            ? reads.stream().flatMap(List::stream).map(Outbox.Change::partitionHash).collect(Collectors.toSet())
+            ? reads.stream()
+                .flatMap(List::stream)
+                .map(Outbox.Change::partitionHash)
+                .collect(Collectors.toSet())
             : Set.of();
     runtime.awaitOnLoop(
         () -> {

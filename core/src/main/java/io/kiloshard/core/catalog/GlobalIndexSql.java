@@ -268,7 +268,10 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
   public String formatStoreInitialEntries(String rows, boolean mayConflict) {
     return "INSERT INTO %s SELECT *, false, 0, 0 FROM %s ORDER BY %s%s"
         .formatted(
-            index.entries().toSql(), rows, formatKeys(), mayConflict ? " ON CONFLICT DO NOTHING" : "");
+            index.entries().toSql(),
+            rows,
+            formatKeys(),
+            mayConflict ? " ON CONFLICT DO NOTHING" : "");
   }
 
   private String formatEntryValues() {

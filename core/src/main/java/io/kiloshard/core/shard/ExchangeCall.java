@@ -47,8 +47,8 @@ public sealed interface ExchangeCall {
    * Opens a portal whose rows go to the exchange {@code outputId}. The call must ask for {@link
    * ShardCall#NO_ROWS}. Each fetch then stores some rows, and returns their {@link PartitionSizes}.
    *
-   * @param outputPartition the partition of all rows, {@link #BY_LAST_COLUMN}, {@link
-   *     #ROUND_ROBIN} or {@link #NO_OUTPUT}
+   * @param outputPartition the partition of all rows, {@link #BY_LAST_COLUMN}, {@link #ROUND_ROBIN}
+   *     or {@link #NO_OUTPUT}
    */
   record Task(List<Input> inputs, long outputId, int outputPartition) implements ExchangeCall {
     /** The last column is the partition as a binary int4, and is not stored. */

@@ -8,7 +8,8 @@ import io.kiloshard.core.error.SqlState;
 /** An agent's memory and disk space for exchanges, and the sizes that follow from them. */
 public record ExchangeLimits(int memoryBytes, long spillBytes) {
   public static ExchangeLimits fromConfig(ClusterConfig config) {
-    return new ExchangeLimits(config.getInt(Setting.EXCHANGE_MEMORY_BYTES), config.getLong(Setting.EXCHANGE_SPILL_BYTES));
+    return new ExchangeLimits(
+        config.getInt(Setting.EXCHANGE_MEMORY_BYTES), config.getLong(Setting.EXCHANGE_SPILL_BYTES));
   }
 
   /** Returns the input size up to which adjacent partitions share a task. */

@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.proxy.engine.unique.BulkClaimFill;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.engine.unique.BulkClaimFill;
 import io.kiloshard.proxy.engine.unique.ClaimRepair;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
 import io.kiloshard.proxy.engine.unique.ConcurrentClaimFill;

@@ -2,26 +2,26 @@ package io.kiloshard.proxy.ddl;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.proxy.engine.exchange.BulkTransfer;
-import io.kiloshard.core.move.ExactText;
-import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.proxy.engine.exchange.BulkTransfer;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.plan.ResultColumn;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -87,7 +87,10 @@ final class GlobalIndexBackfill {
     List<ResultColumn> columns =
         entries.columns().stream()
             .limit(index.columns().size() + index.includedColumns().size() + 1L)
-            .map(column -> new ResultColumn(column.name(), column.typeOid(), column.typeName(), null, false))
+            .map(
+                column ->
+                    new ResultColumn(
+                        column.name(), column.typeOid(), column.typeName(), null, false))
             .toList();
     // Such a key can contain a domain that rejects an old value, which only the feed can store.
     if (columns.stream()

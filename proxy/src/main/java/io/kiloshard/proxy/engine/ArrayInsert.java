@@ -53,7 +53,8 @@ final class ArrayInsert {
   /** Returns null if all rows need INSERT ... VALUES. */
   static @Nullable ArrayInsert create(InsertChunks chunks) {
     ArrayInsertText text = chunks.arrayText();
-    NewKeyClaims claims = text == null ? null : NewKeyClaims.create(chunks.table(), text.columnNames());
+    NewKeyClaims claims =
+        text == null ? null : NewKeyClaims.create(chunks.table(), text.columnNames());
     return text == null || claims == null ? null : new ArrayInsert(chunks, text, claims);
   }
 
@@ -69,7 +70,9 @@ final class ArrayInsert {
           List<byte[][]> rows =
               idCount == 0
                   ? selectedRows
-                  : selectedRows.stream().map(row -> Arrays.copyOf(row, arrayNames.size())).toList();
+                  : selectedRows.stream()
+                      .map(row -> Arrays.copyOf(row, arrayNames.size()))
+                      .toList();
           int[] buckets = routeRows(rows, ids);
           if (buckets == null) {
             return completedFuture(OptionalLong.empty());
@@ -103,7 +106,8 @@ final class ArrayInsert {
       if (isKeyGenerated) {
         setIds(rows.get(rowIndex), rowIndex, ids, Buckets.HOME_BUCKET);
       }
-      int bucket = router.findBucket(keys.typeOid(), keys.isBinary(), keys.reader().apply(rowIndex));
+      int bucket =
+          router.findBucket(keys.typeOid(), keys.isBinary(), keys.reader().apply(rowIndex));
       byte[] id = explicitIds == null ? null : explicitIds.reader().apply(rowIndex);
       int idBucket =
           explicitIds == null || id == null
@@ -125,7 +129,9 @@ final class ArrayInsert {
       long id = ids[rowIndex * idCount + index];
       boolean isShardKey = text.idNames().get(index).equals(table.shardKey());
       row[text.columnNames().size() + index] =
-          ByteBuffer.allocate(Long.BYTES).putLong(isShardKey ? id : Ids.withBucket(id, bucket)).array();
+          ByteBuffer.allocate(Long.BYTES)
+              .putLong(isShardKey ? id : Ids.withBucket(id, bucket))
+              .array();
     }
   }
 
@@ -156,6 +162,8 @@ final class ArrayInsert {
         .thenApply(
             replies ->
                 OptionalLong.of(
-                    replies.stream().mapToLong(reply -> reply.result().getAffectedRowCount()).sum()));
+                    replies.stream()
+                        .mapToLong(reply -> reply.result().getAffectedRowCount())
+                        .sum()));
   }
 }

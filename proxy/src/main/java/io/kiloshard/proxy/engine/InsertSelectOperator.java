@@ -1,14 +1,13 @@
 package io.kiloshard.proxy.engine;
 
-import java.util.stream.Gatherers;
-import io.kiloshard.proxy.transport.Futures;
-import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.ConflictKey;
 import io.kiloshard.sql.plan.InsertChunks;
@@ -16,6 +15,7 @@ import io.kiloshard.sql.plan.RenumberedSql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link InsertSelectNode} in bounded memory. */
@@ -42,7 +42,8 @@ final class InsertSelectOperator implements Operator {
     this.source = source;
     columnTypes = chunks.columnTypes();
     arrayInsert = ArrayInsert.create(chunks);
-    rowsPerChunk = arrayInsert == null ? VALUES_PER_CHUNK / columnTypes.length : ROWS_PER_ARRAY_CHUNK;
+    rowsPerChunk =
+        arrayInsert == null ? VALUES_PER_CHUNK / columnTypes.length : ROWS_PER_ARRAY_CHUNK;
   }
 
   @Override
@@ -155,7 +156,9 @@ final class InsertSelectOperator implements Operator {
 
     private CompletableFuture<Void> insertValues(List<byte[][]> rows) {
       return Futures.runSequentially(
-          rows.stream().gather(Gatherers.windowFixed(VALUES_PER_CHUNK / columnTypes.length)).toList(),
+          rows.stream()
+              .gather(Gatherers.windowFixed(VALUES_PER_CHUNK / columnTypes.length))
+              .toList(),
           this::insertChunk);
     }
 

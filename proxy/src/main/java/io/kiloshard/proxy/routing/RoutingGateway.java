@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
@@ -9,6 +8,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Result;

@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;

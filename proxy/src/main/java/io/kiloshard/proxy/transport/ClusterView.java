@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transport;
 
-import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
@@ -16,6 +15,7 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
+import io.kiloshard.core.shard.ExchangeLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class OfflinePlanner implements PlanningContext, ExplainContext {
   private final PlanCompiler compiler =
       new PlanCompiler(
-          new QueryEngine(1, 1 << 20, new ExchangeLimits(1 << 25, 1 << 30), new UniqueKeyOperators()),
+          new QueryEngine(
+              1, 1 << 20, new ExchangeLimits(1 << 25, 1 << 30), new UniqueKeyOperators()),
           getCatalog());
 
   /** The size of each table. An estimate is that of the largest table that a query names. */

@@ -1,10 +1,9 @@
 package io.kiloshard.sql.plan;
 
-import java.util.Set;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,19 @@ public record ResultColumn(
     String name, int typeOid, String typeName, @Nullable String collation, boolean isComparable) {
   /** The text of these types is slow to convert or depends on the session's settings. */
   private static final Set<Integer> BINARY_TYPES =
-      Set.of(TypeOids.BYTEA, TypeOids.INT2, TypeOids.INT4, TypeOids.INT8, TypeOids.FLOAT4, TypeOids.FLOAT8, TypeOids.TIMESTAMP, TypeOids.DATE, TypeOids.TIMESTAMPTZ, TypeOids.INTERVAL, TypeOids.NUMERIC, TypeOids.UUID);
+      Set.of(
+          TypeOids.BYTEA,
+          TypeOids.INT2,
+          TypeOids.INT4,
+          TypeOids.INT8,
+          TypeOids.FLOAT4,
+          TypeOids.FLOAT8,
+          TypeOids.TIMESTAMP,
+          TypeOids.DATE,
+          TypeOids.TIMESTAMPTZ,
+          TypeOids.INTERVAL,
+          TypeOids.NUMERIC,
+          TypeOids.UUID);
 
   /** Tests whether equal values stay equal under every implicit cast and every collation. */
   public boolean hasStableEquality() {

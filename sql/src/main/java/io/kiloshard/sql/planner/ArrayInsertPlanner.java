@@ -56,7 +56,9 @@ final class ArrayInsertPlanner {
                 .formatted(
                     table.name().toSql(),
                     SqlText.formatColumnList(Stream.concat(names.stream(), idNames.stream())),
-                    insert.overriding() == null && idNames.isEmpty() ? "" : " OVERRIDING SYSTEM VALUE",
+                    insert.overriding() == null && idNames.isEmpty()
+                        ? ""
+                        : " OVERRIDING SYSTEM VALUE",
                     values),
             names,
             idNames,

@@ -2,8 +2,6 @@ package io.kiloshard.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kiloshard.sql.analysis.WriteReach;
-import io.kiloshard.sql.plan.ArrayInsertText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
@@ -12,6 +10,7 @@ import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.ConflictKey;
 import io.kiloshard.sql.plan.InsertChunks;
 import io.kiloshard.sql.plan.InsertSelectNode;
@@ -193,7 +192,8 @@ final class InsertPlanner {
             insert.getAssignments().isEmpty()
                 ? null
                 : ConflictKey.findKey(statement.analysis(), columnTypes),
-            untypedIndexes.isEmpty() && !WriteReach.observesInsertParts(statement.analysis().catalog(), table)
+            untypedIndexes.isEmpty()
+                    && !WriteReach.observesInsertParts(statement.analysis().catalog(), table)
                 ? ArrayInsertPlanner.planInsert(insert, table, columnTypes, literals)
                 : null));
   }

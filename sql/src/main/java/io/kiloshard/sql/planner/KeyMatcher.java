@@ -2,7 +2,6 @@ package io.kiloshard.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
@@ -12,6 +11,7 @@ import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.plan.KeyValues;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the values of a global unique key that a proxy can decode without a shard. */
@@ -30,7 +30,8 @@ public final class KeyMatcher {
   public static @Nullable List<KeyKind> findKinds(Table table, GlobalUniqueKey key) {
     if (key.predicate() != null
         || key.parts().stream()
-            .anyMatch(part -> part.column() == null || part.operandType().name().equals("bpchar"))) {
+            .anyMatch(
+                part -> part.column() == null || part.operandType().name().equals("bpchar"))) {
       return null;
     }
     List<KeyKind> kinds =

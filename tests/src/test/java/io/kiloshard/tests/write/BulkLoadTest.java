@@ -170,11 +170,14 @@ class BulkLoadTest {
 
   @Test
   void feedsTheEntriesOfALargeCopy() throws SQLException, IOException {
-    executeSql(connection, "CREATE INDEX by_merchant ON orders (merchant, id) WITH (global = true)");
+    executeSql(
+        connection, "CREATE INDEX by_merchant ON orders (merchant, id) WITH (global = true)");
     copyText(
         connection,
         "COPY orders (id, merchant) FROM STDIN",
-        IntStream.range(0, ROW_COUNT).mapToObj(id -> id + "\t" + id % 99 + "\n").collect(joining()));
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(id -> id + "\t" + id % 99 + "\n")
+            .collect(joining()));
     executeSql(connection, "DELETE FROM orders WHERE id % 3 = 0");
 
     assertConsistentIndex();
@@ -271,7 +274,11 @@ class BulkLoadTest {
     return IntStream.range(0, shards.size())
         .filter(
             index ->
-                shards.get(index).path("buckets").valueStream().anyMatch(each -> each.asInt() == bucket))
+                shards
+                    .get(index)
+                    .path("buckets")
+                    .valueStream()
+                    .anyMatch(each -> each.asInt() == bucket))
         .findFirst()
         .orElseThrow();
   }
@@ -288,7 +295,8 @@ class BulkLoadTest {
             writer,
             switch (changeCount % 3) {
               case 0 -> "DELETE FROM orders WHERE id = " + id;
-              case 1 -> "UPDATE orders SET merchant = merchant + 1, number = 'u' || id WHERE id = " + id;
+              case 1 ->
+                  "UPDATE orders SET merchant = merchant + 1, number = 'u' || id WHERE id = " + id;
               default ->
                   "DELETE FROM orders WHERE id = %1$d; INSERT INTO orders VALUES (%2$d, 7, 'r%2$d')"
                       .formatted(id, newId);

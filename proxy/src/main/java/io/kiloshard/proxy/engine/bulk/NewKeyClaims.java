@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NewKeyClaims {
   private record Key(
-      List<String> columnNames, List<KeyKind> kinds, boolean nullsDistinct, ShardStatement insert) {}
+      List<String> columnNames,
+      List<KeyKind> kinds,
+      boolean nullsDistinct,
+      ShardStatement insert) {}
 
   private final Table table;
   private final List<Key> keys;
@@ -58,7 +61,8 @@ public final class NewKeyClaims {
           || !columnNames.containsAll(key.columns())) {
         return null;
       }
-      keys.add(new Key(KeyMatcher.listColumnNames(key), kinds, key.nullsDistinct(), createInsert(key)));
+      keys.add(
+          new Key(KeyMatcher.listColumnNames(key), kinds, key.nullsDistinct(), createInsert(key)));
     }
     return new NewKeyClaims(table, keys);
   }
@@ -102,7 +106,9 @@ public final class NewKeyClaims {
     }
     var claimsByBucket =
         new RowsByBucket(
-            claims.stream().mapToInt(claim -> Buckets.hashBytes(claim[0], 0, claim[0].length)).toArray());
+            claims.stream()
+                .mapToInt(claim -> Buckets.hashBytes(claim[0], 0, claim[0].length))
+                .toArray());
     return gateway
         .scatterCall(
             claimsByBucket.getBuckets(),
@@ -144,7 +150,8 @@ public final class NewKeyClaims {
         return null;
       }
       if (texts.size() == parts.size()) {
-        claims.add(new byte[][] {encodeUuid(KeySql.computeDigest(texts)), shardKey.getBytes(UTF_8)});
+        claims.add(
+            new byte[][] {encodeUuid(KeySql.computeDigest(texts)), shardKey.getBytes(UTF_8)});
       }
     }
     return claims;

@@ -2,8 +2,6 @@ package io.kiloshard.proxy.engine.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.kiloshard.proxy.engine.bulk.NewKeyClaims;
-import io.kiloshard.proxy.engine.bulk.ColumnValues;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -21,6 +19,8 @@ import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.bucket.RowRouter;
 import io.kiloshard.proxy.engine.bucket.RowsByBucket;
+import io.kiloshard.proxy.engine.bulk.ColumnValues;
+import io.kiloshard.proxy.engine.bulk.NewKeyClaims;
 import io.kiloshard.proxy.engine.copy.CopyReader.Batch;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
@@ -114,7 +114,8 @@ final class CopyDistributor {
                 .toList());
   }
 
-  private CompletableFuture<Long> sendRows(Batch batch, SuppliedColumns.Values values, NewKeyClaims keys) {
+  private CompletableFuture<Long> sendRows(
+      Batch batch, SuppliedColumns.Values values, NewKeyClaims keys) {
     ShardGateway gateway = context.getGateway();
     if (!table.isDistributed()) {
       int[] rowIndexes = IntStream.range(0, batch.getRowCount()).toArray();

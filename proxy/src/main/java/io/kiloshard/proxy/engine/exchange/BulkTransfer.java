@@ -140,7 +140,8 @@ public final class BulkTransfer {
         .scatterCall(BucketSet.ALL, _ -> scan)
         .thenCompose(
             portals ->
-                Futures.mapConcurrently(portals, portal -> recordFailure(readSizes(portal, output))))
+                Futures.mapConcurrently(
+                    portals, portal -> recordFailure(readSizes(portal, output))))
         .thenCompose(_ -> failure)
         .thenCompose(
             _ ->
@@ -195,7 +196,8 @@ public final class BulkTransfer {
             + (roundCount == 1
                 ? "e.%s IS NOT NULL".formatted(definition.target.shardKey())
                 : "%s / %s = %s AND e.%s IS NOT NULL"
-                    .formatted(range, partitionsPerShare, roundIndex, definition.target.shardKey()));
+                    .formatted(
+                        range, partitionsPerShare, roundIndex, definition.target.shardKey()));
     int columnCount = definition.columns.size();
     return new ShardCall(
             new ShardStatement(
@@ -217,8 +219,7 @@ public final class BulkTransfer {
     int start = shareIndex * partitionsPerShare;
     List<PartitionRange> ranges =
         new PartitionRange(start, start + partitionsPerShare)
-                .divideRange(List.of(output.sizes), limits.getTaskBytes())
-                .stream()
+            .divideRange(List.of(output.sizes), limits.getTaskBytes()).stream()
                 .flatMap(
                     range -> {
                       long byteCount = output.sizes.countBytes(range.start(), range.end());
@@ -227,7 +228,8 @@ public final class BulkTransfer {
                     })
                 .toList();
     return Futures.runSequentially(
-        ranges, range -> failure.thenCompose(_ -> storeRange(output, shares.get(shareIndex), range)));
+        ranges,
+        range -> failure.thenCompose(_ -> storeRange(output, shares.get(shareIndex), range)));
   }
 
   private CompletableFuture<Result> storeRange(

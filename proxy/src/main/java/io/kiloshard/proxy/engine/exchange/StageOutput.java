@@ -6,7 +6,6 @@ import io.kiloshard.core.shard.PartitionSizes;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.routing.ShardGateway;
-import io.kiloshard.sql.plan.ExchangeStage;
 import io.kiloshard.sql.plan.ResultColumn;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +37,8 @@ final class StageOutput {
     }
   }
 
-  ExchangeCall.Input createInput(PartitionRange range, int batchBytes, int firstParameterIndex, List<ResultColumn> columns) {
+  ExchangeCall.Input createInput(
+      PartitionRange range, int batchBytes, int firstParameterIndex, List<ResultColumn> columns) {
     long byteCount = sizes.countBytes(range.start(), range.end());
     return new ExchangeCall.Input(
         new ExchangeCall.Partitions(exchangeId, range.start(), range.end()),

@@ -305,7 +305,8 @@ final class StageRunner {
               ExchangeStage source = stages.get(input.stageIndex());
               return earlierOutputs
                   .get(input.stageIndex())
-                  .createInput(read, limits.getBatchBytes(), source.firstParameterIndex(), source.columns());
+                  .createInput(
+                      read, limits.getBatchBytes(), source.firstParameterIndex(), source.columns());
             })
         .toList();
   }

@@ -18,8 +18,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Fills an empty claim table in the order of the digests, by a {@link BulkTransfer}. Of several rows
- * with one key, one gets the claim, and all are left to the caller.
+ * Fills an empty claim table in the order of the digests, by a {@link BulkTransfer}. Of several
+ * rows with one key, one gets the claim, and all are left to the caller.
  */
 public final class BulkClaimFill {
   static final String NO_ROWS = "false";

@@ -127,7 +127,8 @@ public final class ConcurrentClaimFill {
                     horizons.stream()
                         .collect(
                             Collectors.toMap(
-                                ShardResult::buckets, ConcurrentClaimFill::formatChangeCondition))));
+                                ShardResult::buckets,
+                                ConcurrentClaimFill::formatChangeCondition))));
   }
 
   /** A frozen row whose ID has wrapped around into that range is only claimed again. */

@@ -1,21 +1,16 @@
 package io.kiloshard.proxy.engine.unique;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.kiloshard.proxy.engine.bulk.KeyValueTexts;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.pgwire.value.ArrayValues;
-import io.kiloshard.pgwire.value.ShardKeys;
-import io.kiloshard.pgwire.value.ValueDecoder;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
-import io.kiloshard.sql.analysis.KeyKind;
+import io.kiloshard.proxy.engine.bulk.KeyValueTexts;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.plan.KeyListLookupNode;
 import io.kiloshard.sql.plan.KeySql;
 import io.kiloshard.sql.plan.KeyValues;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -86,7 +81,8 @@ final class KeyTexts {
       decoders.add(
           index ->
               index == arrayPartIndex
-                  ? KeyValueTexts.decodeValue(key.kinds().get(index), elementType, isBinary, element)
+                  ? KeyValueTexts.decodeValue(
+                      key.kinds().get(index), elementType, isBinary, element)
                   : decodePart(key, index, resolver));
     }
     return decoders;
