@@ -266,6 +266,13 @@ public final class ImportCheck {
     target.setAutoCommit(false);
     for (Entry entry :
         Stream.concat(plan.beforeRows().stream(), plan.afterRows().stream()).toList()) {
+      // The source does not replicate a materialized view's rows.
+      if (entry.type().startsWith("MATERIALIZED VIEW")) {
+        if (failedNames.add(List.of(entry.schema(), entry.name()))) {
+          problems.add(entry.getLabel() + ": skip it, and create it again after the cutover");
+        }
+        continue;
+      }
       Savepoint savepoint = target.setSavepoint();
       try {
         TargetCluster.executeScript(target, entry.formatStatements());
