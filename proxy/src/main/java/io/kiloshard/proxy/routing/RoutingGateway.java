@@ -8,6 +8,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Result;
@@ -123,6 +124,20 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public int findOwner(int bucket) {
     return getRouting().getOwner(bucket);
+  }
+
+  @Override
+  public int countAgents() {
+    return (int)
+        getClient().getView().getRoutingTable().shards().stream()
+            .map(shard -> shard.getPrimaryNode().agentName())
+            .distinct()
+            .count();
+  }
+
+  @Override
+  public ExchangeLimits getExchangeLimits() {
+    return getClient().getView().getExchangeLimits();
   }
 
   @Override

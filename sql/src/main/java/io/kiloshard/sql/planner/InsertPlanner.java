@@ -10,6 +10,7 @@ import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.ConflictKey;
 import io.kiloshard.sql.plan.InsertChunks;
 import io.kiloshard.sql.plan.InsertSelectNode;
@@ -175,10 +176,11 @@ final class InsertPlanner {
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     literals.keySet().removeAll(untypedIndexes);
+    Table table = requireNonNull(statement.analysis().findTarget());
     return new InsertSelectNode(
         planner.planPart(query, types).root(),
         new InsertChunks(
-            requireNonNull(statement.analysis().findTarget()),
+            table,
             sql.substring(insert.table().span().start(), insert.sourceSpan().start()),
             new SqlTemplate(sql.substring(insert.sourceSpan().end(), insert.span().end())),
             types,
@@ -189,7 +191,11 @@ final class InsertPlanner {
             !insert.getAssignments().isEmpty(),
             insert.getAssignments().isEmpty()
                 ? null
-                : ConflictKey.findKey(statement.analysis(), columnTypes)));
+                : ConflictKey.findKey(statement.analysis(), columnTypes),
+            untypedIndexes.isEmpty()
+                    && !WriteReach.observesInsertParts(statement.analysis().catalog(), table)
+                ? ArrayInsertPlanner.planInsert(insert, table, columnTypes, literals)
+                : null));
   }
 
   private static int[] listColumnTypes(Description description) {
