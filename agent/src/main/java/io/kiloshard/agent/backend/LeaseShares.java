@@ -1,7 +1,7 @@
 package io.kiloshard.agent.backend;
 
 import java.util.Collection;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * no group. See journal/hot-rows.md. Confined to the event loop.
  */
 final class LeaseShares {
-  private final Map<Backend, Object> groupsByBackend = new IdentityHashMap<>();
-  private final Map<Object, Integer> leaseCounts = new IdentityHashMap<>();
+  private final Map<Backend, Object> groupsByBackend = new HashMap<>();
+  private final Map<Object, Integer> leaseCounts = new HashMap<>();
 
   void addLease(Backend backend, @Nullable Object group) {
     if (group != null) {
