@@ -62,44 +62,34 @@ public final class QueryEngine {
     if (cached != null) {
       return completedFuture(cached.query());
     }
-    var statement = new ParsedStatement(sql, parameterTypes, key.catalog(), key.searchPath());
-    PreparedQuery bound =
-        sql.length() < PlanningTasks.MIN_LENGTH
-            ? bindCachedTemplate(key, earlierCatalogs, statement)
+    LiteralTemplate template =
+        parameterTypes.length == 0 && sql.length() < PlanningTasks.MIN_LENGTH
+            ? ParsedStatement.findSharedTemplate(sql)
             : null;
-    return bound != null
-        ? completedFuture(bound)
-        : runPlanner(
-            context,
-            session -> session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+    PreparedQuery bound = template == null ? null : bindCachedTemplate(context, template);
+    if (bound != null) {
+      return completedFuture(bound);
+    }
+    var statement = new ParsedStatement(sql, parameterTypes, key.catalog(), key.searchPath());
+    return runPlanner(
+        context,
+        session -> session.compilePlan(new StatementPlanner(session).planUncached(statement)));
   }
 
-  /** Keeps a statement that differs from an earlier one only in its literals on the event loop. */
-  private @Nullable PreparedQuery bindCachedTemplate(
-      PlanCache.Key key, List<Catalog> earlierCatalogs, ParsedStatement statement) {
-    LiteralTemplate template;
-    try {
-      template = statement.findSharedTemplate();
-    } catch (SqlException reportedByPlanner) {
-      return null;
-    }
-    PlanCache.Entry entry =
-        template == null
-            ? null
-            : cache.findPlan(
-                new PlanCache.Key(
-                    key.catalog(),
-                    key.homeShardId(),
-                    key.searchPath(),
-                    template.getSql(),
-                    template.getParameterTypes()),
-                earlierCatalogs);
-    if (template == null || entry == null) {
+  /**
+   * Returns the plan of an earlier statement that differs only in its literals, or null. That needs
+   * neither the planner nor another thread.
+   */
+  public @Nullable PreparedQuery bindCachedTemplate(
+      QueryContext context, LiteralTemplate template) {
+    PlanCache.Key key =
+        PlanCache.createKey(context, template.getSql(), template.getParameterTypes());
+    PlanCache.Entry entry = cache.findPlan(key, context.getGateway().listEarlierCatalogs());
+    if (entry == null) {
       return null;
     }
     Description description = entry.plan().description();
-    return LiteralTemplate.isEquivalent(
-            statement.getStatement(), description.parameterTypes(), key.catalog())
+    return template.isEquivalent(description.parameterTypes(), key.catalog())
         ? new PlannedQuery(
             new Description(new int[0], description.fields()),
             MapParametersOperator.bindLiterals(template.getParameters(), entry.query().root()))

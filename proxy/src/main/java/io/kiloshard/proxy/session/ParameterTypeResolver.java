@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.sql.rewrite.LiteralTemplate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TypeOids;
@@ -240,6 +241,14 @@ final class ParameterTypeResolver {
 
   /** Only the first plan resolves the declared OIDs, which change when the home bucket moves. */
   CompletableFuture<PreparedQuery> planFirstQuery(Session session, String sql) {
+    LiteralTemplate template = text.template();
+    PreparedQuery bound =
+        template != null && declaredTypes.length == 0 && sql.equals(text.sql())
+            ? session.getServices().queryEngine().bindCachedTemplate(session, template)
+            : null;
+    if (bound != null) {
+      return completedFuture(bound);
+    }
     if (!declaresOids()) {
       return planQuery(session, sql, declaredTypes);
     }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.ddl.DdlEngine;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param command null unless the statement is a session command
  * @param sessionCalls empty unless the statement is a SELECT of session functions
+ * @param template null if the statement has none, or if only the planner can tell
  */
 public record StatementText(
     String sql,
@@ -28,11 +30,17 @@ public record StatementText(
     boolean mayLookUpTypes,
     boolean isDdl,
     boolean isCopy,
-    boolean isCopyOfQuery) {
+    boolean isCopyOfQuery,
+    @Nullable LiteralTemplate template) {
+  private static final StatementTextCache CACHE = new StatementTextCache();
   private static final List<StatementText> EMPTY_QUERY = List.of(classifyStatement("", List.of()));
 
   /** Splits a query into statements. An empty query yields one statement that does nothing. */
   public static List<StatementText> parseQuery(String query) {
+    StatementText cached = CACHE.findText(query);
+    if (cached != null) {
+      return List.of(cached);
+    }
     List<Token> tokens = Lexer.tokenize(query);
     int tokenCount = 0;
     while (tokenCount < tokens.size() && !tokens.get(tokenCount).is(";")) {
@@ -40,9 +48,8 @@ public record StatementText(
     }
     if (tokenCount > 0 && tokenCount >= tokens.size() - 1) {
       // The leading text stays, so that error positions refer to what the client sent.
-      return List.of(
-          classifyStatement(
-              query.substring(0, tokens.get(tokenCount - 1).end()), tokens.subList(0, tokenCount)));
+      String sql = query.substring(0, tokens.get(tokenCount - 1).end());
+      return List.of(CACHE.storeText(query, classifyStatement(sql, tokens.subList(0, tokenCount))));
     }
     List<String> statements = StatementSplitter.splitStatements(query);
     return statements.isEmpty()
@@ -57,6 +64,11 @@ public record StatementText(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     return statements.getFirst();
+  }
+
+  /** Returns the text of a statement that differs from this one only in its literals. */
+  StatementText withLiterals(String newSql, LiteralTemplate newTemplate) {
+    return new StatementText(newSql, command, sessionCalls, mayReadProxySetting, mayLookUpTypes, isDdl, isCopy, isCopyOfQuery, newTemplate);
   }
 
   boolean isLock() {
@@ -85,7 +97,7 @@ public record StatementText(
   private static StatementText classifyStatement(String sql, List<Token> tokens) {
     Command command = CommandParser.parseSessionCommand(sql, tokens);
     return command != null
-        ? new StatementText(sql, command, List.of(), false, false, false, false, false)
+        ? new StatementText(sql, command, List.of(), false, false, false, false, false, null)
         : new StatementText(
             sql,
             null,
@@ -94,6 +106,6 @@ public record StatementText(
             KnownOids.mayLookUpTypes(tokens),
             DdlEngine.isDdl(tokens),
             !tokens.isEmpty() && tokens.getFirst().is("copy"),
-            tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("));
+            tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("), null);
   }
 }

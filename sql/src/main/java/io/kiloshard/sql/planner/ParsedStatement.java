@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.rewrite.LiteralExtractor;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
@@ -49,7 +50,7 @@ public final class ParsedStatement {
     return tokens;
   }
 
-  public Statement getStatement() {
+  Statement getStatement() {
     if (statement == null) {
       statement = Parser.parseStatement(sql, getTokens());
     }
@@ -81,8 +82,19 @@ public final class ParsedStatement {
     return countParameters() + 1;
   }
 
-  /** Returns the template that can replace the statement before any other rewrite, or null. */
-  public @Nullable LiteralTemplate findSharedTemplate() {
+  /**
+   * Returns the template that can replace {@code sql} before any other rewrite, under any catalog.
+   * Returns null if there is none, or if {@code sql} is invalid.
+   */
+  public static @Nullable LiteralTemplate findSharedTemplate(String sql) {
+    try {
+      return new ParsedStatement(sql, new int[0], Catalog.createInitial(List.of()), List.of()).findSharedTemplate();
+    } catch (SqlException reportedByPlanner) {
+      return null;
+    }
+  }
+
+  @Nullable LiteralTemplate findSharedTemplate() {
     return getTokens().isEmpty() || getTokens().getFirst().is("explain") || needsLiterals()
         ? null
         : extractTemplate();
@@ -96,7 +108,7 @@ public final class ParsedStatement {
 
   @Nullable LiteralTemplate extractTemplate() {
     return !keepsLiterals && countParameters() == 0
-        ? LiteralTemplate.extractLiterals(sql, getStatement())
+        ? LiteralExtractor.extractLiterals(sql, getStatement())
         : null;
   }
 

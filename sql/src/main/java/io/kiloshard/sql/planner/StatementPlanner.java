@@ -167,9 +167,7 @@ public final class StatementPlanner {
         ? null
         : () -> {
           Plan plan = planRewritten(statement, template.getSql(), template.getParameterTypes());
-          return LiteralTemplate.isEquivalent(
-                  statement.getStatement(),
-                  plan.description().parameterTypes(),
+          return template.isEquivalent(                  plan.description().parameterTypes(),
                   context.getCatalog())
               ? new Plan(
                   new Description(new int[0], plan.description().fields()),

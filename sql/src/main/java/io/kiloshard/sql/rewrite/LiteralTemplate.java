@@ -3,81 +3,73 @@ package io.kiloshard.sql.rewrite;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.Literal;
-import io.kiloshard.sql.syntax.Expression.LiteralKind;
-import io.kiloshard.sql.syntax.Expression.Operation;
-import io.kiloshard.sql.syntax.Expression.Operator;
-import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Query;
-import io.kiloshard.sql.syntax.QueryBody;
-import io.kiloshard.sql.syntax.Span;
-import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
-import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement whose literals are replaced by parameters, so that statements of one shape share a
- * plan here and on the shards. It replaces a literal only where PostgreSQL types a parameter in the
- * same way, and never in a clause whose expressions must match those of another.
+ * plan here and on the shards. Immutable.
  */
 public final class LiteralTemplate {
-  private static final int MAX_LITERAL_COUNT = 1_000;
-  private static final int MAX_EXACT_INTEGER_DIGITS = 19;
-
-  /**
-   * The types whose parameters equal a cast literal. Any other name may be a domain, whose
-   * parameter rejects a long string that the cast would truncate.
-   */
-  private static final Set<String> PARAMETER_CAST_TYPES =
-      Set.of(
-          "bool",
-          "bpchar",
-          "bytea",
-          "cidr",
-          "citext",
-          "date",
-          "float4",
-          "float8",
-          "inet",
-          "int2",
-          "int4",
-          "int8",
-          "json",
-          "jsonb",
-          "numeric",
-          "text",
-          "time",
-          "timestamp",
-          "timestamptz",
-          "uuid",
-          "varchar");
-
   private final String sql;
-  private final Splicer splicer;
-  private final List<String> values = new ArrayList<>();
-  private final List<Integer> types = new ArrayList<>();
+  private final int[] parameterTypes;
 
-  private LiteralTemplate(String sql) {
+  /** The replaced literals of the text that was parsed, by parameter index. */
+  private final List<Literal> literals;
+
+  private final Parameters parameters;
+  private final boolean isQuery;
+
+  /** Null unless the statement is an UPDATE or a DELETE. */
+  private final @Nullable String modifiedTableName;
+
+  private final List<String> assignedColumnNames;
+
+  LiteralTemplate(String sql, int[] parameterTypes, List<Literal> literals, Statement statement) {
     this.sql = sql;
-    this.splicer = new Splicer(sql);
+    this.parameterTypes = parameterTypes;
+    this.literals = literals;
+    parameters = Parameters.ofText(literals.stream().map(Literal::value).toArray(String[]::new));
+    isQuery = statement instanceof Query;
+    modifiedTableName =
+        statement instanceof Modification modification
+            ? modification.table().names().getLast()
+            : null;
+    assignedColumnNames =
+        statement.getAssignments().stream()
+            .flatMap(assignment -> assignment.columns().stream())
+            .toList();
   }
 
-  /**
-   * Returns null if {@code statement}, which must have no parameter, has no literal or too many.
-   */
-  public static @Nullable LiteralTemplate extractLiterals(String sql, Statement statement) {
-    var template = new LiteralTemplate(sql);
-    template.visitStatement(statement);
-    return template.values.isEmpty() || template.values.size() > MAX_LITERAL_COUNT
-        ? null
-        : template;
+  /** Creates the template of a statement that differs from {@code other} only in its values. */
+  LiteralTemplate(LiteralTemplate other, Parameters parameters) {
+    sql = other.sql;
+    parameterTypes = other.parameterTypes;
+    literals = other.literals;
+    this.parameters = parameters;
+    isQuery = other.isQuery;
+    modifiedTableName = other.modifiedTableName;
+    assignedColumnNames = other.assignedColumnNames;
+  }
+
+  public String getSql() {
+    return sql;
+  }
+
+  public int[] getParameterTypes() {
+    return parameterTypes.clone();
+  }
+
+  public Parameters getParameters() {
+    return parameters;
+  }
+
+  List<Literal> getLiterals() {
+    return literals;
   }
 
   /**
@@ -85,151 +77,30 @@ public final class LiteralTemplate {
    * {@code interval day} column or field, the literal '5' is five days, but the parameter is five
    * seconds. A domain checks a parameter even if the statement assigns it to no row.
    */
-  public static boolean isEquivalent(Statement statement, int[] inferredTypes, Catalog catalog) {
-    return statement instanceof Query
-        || Arrays.stream(inferredTypes).noneMatch(type -> type == TypeOids.INTERVAL)
-            && !(statement instanceof Modification modification
-                && Arrays.stream(inferredTypes).anyMatch(TypeOids::isUserDefined)
-                && mayAssignDomain(modification, catalog));
+  public boolean isEquivalent(int[] inferredTypes, Catalog catalog) {
+    if (isQuery) {
+      return true;
+    }
+    boolean hasUserType = false;
+    for (int type : inferredTypes) {
+      if (type == TypeOids.INTERVAL) {
+        return false;
+      }
+      hasUserType |= TypeOids.isUserDefined(type);
+    }
+    return !(hasUserType && modifiedTableName != null && mayAssignDomain(catalog));
   }
 
   /** Ignores the schema of the table, and assumes the worst of a view. */
-  private static boolean mayAssignDomain(Modification modification, Catalog catalog) {
-    String tableName = modification.table().names().getLast();
-    List<String> assignedNames =
-        modification.assignments().stream()
-            .flatMap(assignment -> assignment.columns().stream())
-            .toList();
-    return catalog.views().stream().anyMatch(view -> view.name().name().equals(tableName))
+  private boolean mayAssignDomain(Catalog catalog) {
+    return catalog.views().stream().anyMatch(view -> view.name().name().equals(modifiedTableName))
         || catalog.tables().stream()
-            .filter(table -> table.name().name().equals(tableName))
+            .filter(table -> table.name().name().equals(modifiedTableName))
             .flatMap(table -> table.columns().stream())
             .anyMatch(
                 column ->
-                    assignedNames.contains(column.name())
+                    assignedColumnNames.contains(column.name())
                         && TypeOids.isUserDefined(column.typeOid())
                         && !column.hasPlainUserType());
-  }
-
-  public String getSql() {
-    return splicer.renderSpan(new Span(0, sql.length()));
-  }
-
-  public int[] getParameterTypes() {
-    int[] oids = new int[types.size()];
-    Arrays.setAll(oids, types::get);
-    return oids;
-  }
-
-  public Parameters getParameters() {
-    return Parameters.ofText(values.toArray(String[]::new));
-  }
-
-  private void visitStatement(Statement statement) {
-    switch (statement) {
-      case Query query -> {
-        if (query.body() instanceof QueryBody.Select select) {
-          visitValue(select.where());
-        }
-        // LIMIT stays: it rarely varies, and a generic plan needs its value.
-        visitValue(query.offset());
-      }
-      case Modification modification -> {
-        modification.assignments().forEach(assignment -> visitValue(assignment.value()));
-        visitValue(modification.where());
-      }
-      case Insert insert -> {
-        if (insert.source() != null && insert.source().body() instanceof QueryBody.Values rows) {
-          rows.rows().forEach(row -> row.cells().forEach(this::visitValue));
-        }
-      }
-    }
-  }
-
-  /** Visits an expression whose context gives a type to an untyped string. */
-  private void visitValue(@Nullable Expression expression) {
-    switch (expression) {
-      case Literal literal when literal.kind() == LiteralKind.STRING ->
-          splicer.replaceSpan(literal.span(), addParameter(literal, TypeOids.UNSPECIFIED));
-      case Literal literal when literal.kind() == LiteralKind.NUMBER -> {
-        int type = getNumberType(literal.value());
-        if (type != TypeOids.UNSPECIFIED) {
-          splicer.replaceSpan(literal.span(), addParameter(literal, type));
-        }
-      }
-      case Expression.Cast cast when !cast.hasModifier() -> visitCast(cast);
-      case Operation operation -> visitOperation(operation);
-      case null, default -> {}
-    }
-  }
-
-  private void visitCast(Expression.Cast cast) {
-    Span operand = cast.operand().span();
-    if (!PARAMETER_CAST_TYPES.contains(cast.typeName())) {
-      return;
-    }
-    if (operand.end() < cast.span().end()) {
-      visitValue(cast.operand());
-    } else if (List.of("timestamptz", "timestamp", "date", "uuid").contains(cast.typeName())
-        && ((Literal) cast.operand()).kind() == LiteralKind.STRING) {
-      String parameter = addParameter((Literal) cast.operand(), TypeOids.UNSPECIFIED);
-      splicer.replaceSpan(cast.span(), parameter + "::" + cast.typeName());
-    }
-  }
-
-  private void visitOperation(Operation operation) {
-    List<Expression> operands = operation.operands();
-    Expression first = operands.isEmpty() ? operation : operands.getFirst();
-    switch (operation.operator()) {
-      case AND, OR, ARRAY -> operands.forEach(this::visitValue);
-      case EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, IN_LIST, IN_ARRAY, OTHER -> {
-        boolean comparesFields =
-            operation.operator() != Operator.OTHER
-                && operation.operator() != Operator.BETWEEN
-                && isRow(first);
-        // BETWEEN, IN and IS NULL give their first operand several types or none.
-        if (!(first instanceof Literal)) {
-          visitValue(first);
-        }
-        for (Expression operand : operands.subList(1, operands.size())) {
-          (comparesFields && isRow(operand) ? operand.getChildren() : List.of(operand))
-              .forEach(this::visitValue);
-        }
-      }
-      default -> {}
-    }
-  }
-
-  private static boolean isRow(Expression expression) {
-    return expression instanceof Operation operation && operation.operator() == Operator.ROW;
-  }
-
-  private String addParameter(Literal literal, int type) {
-    values.add(literal.value());
-    types.add(type);
-    return "$" + values.size();
-  }
-
-  /** Returns the type of a plain decimal literal, and UNSPECIFIED for any other spelling. */
-  private static int getNumberType(String number) {
-    boolean hasPoint = false;
-    int start = number.startsWith("-") ? 1 : 0;
-    for (int index = start; index < number.length(); index++) {
-      char character = number.charAt(index);
-      hasPoint |= character == '.';
-      if (character != '.' && (character < '0' || character > '9')) {
-        return TypeOids.UNSPECIFIED;
-      }
-    }
-    if (hasPoint) {
-      return TypeOids.NUMERIC;
-    }
-    if (number.length() - start > MAX_EXACT_INTEGER_DIGITS) {
-      return TypeOids.UNSPECIFIED;
-    }
-    int bitCount = new BigInteger(number).bitLength();
-    return bitCount < Integer.SIZE
-        ? TypeOids.INT4
-        : bitCount < Long.SIZE ? TypeOids.INT8 : TypeOids.NUMERIC;
   }
 }

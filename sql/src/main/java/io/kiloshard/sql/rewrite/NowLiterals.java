@@ -145,7 +145,7 @@ public final class NowLiterals {
   private static void replaceValue(
       @Nullable Expression value, Table target, String columnName, Splicer splicer) {
     if (value instanceof Expression.Literal literal
-        && NOW.matcher(literal.value()).matches()
+        && isNow(literal.value())
         && target
             .findColumn(columnName)
             .filter(column -> TYPE_OIDS.containsValue(column.typeOid()))
@@ -155,6 +155,10 @@ public final class NowLiterals {
   }
 
   private static boolean isLiteral(Token token) {
-    return token.kind() == TokenKind.STRING && NOW.matcher(token.value()).matches();
+    return token.kind() == TokenKind.STRING && isNow(token.value());
+  }
+
+  static boolean isNow(String value) {
+    return (value.indexOf('w') >= 0 || value.indexOf('W') >= 0) && NOW.matcher(value).matches();
   }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class RewriteTest {
   private static LiteralTemplate extractLiterals(String sql) {
-    return requireNonNull(LiteralTemplate.extractLiterals(sql, Parser.parseStatement(sql)));
+    return requireNonNull(LiteralExtractor.extractLiterals(sql, Parser.parseStatement(sql)));
   }
 
   @Test

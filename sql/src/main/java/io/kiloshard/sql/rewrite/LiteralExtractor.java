@@ -1,0 +1,198 @@
+package io.kiloshard.sql.rewrite;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Expression.Literal;
+import io.kiloshard.sql.syntax.Expression.LiteralKind;
+import io.kiloshard.sql.syntax.Expression.Operation;
+import io.kiloshard.sql.syntax.Expression.Operator;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
+import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Statement;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a {@link LiteralTemplate}. It replaces a literal only where PostgreSQL types a parameter in the
+ * same way, and never in a clause whose expressions must match those of another.
+ */
+public final class LiteralExtractor {
+  private static final int MAX_LITERAL_COUNT = 1_000;
+
+  /** Every number with this many digits is an int4. */
+  private static final int MAX_INT4_DIGITS = 9;
+
+  private static final int MAX_EXACT_INTEGER_DIGITS = 19;
+
+  /**
+   * The types whose parameters equal a cast literal. Any other name may be a domain, whose
+   * parameter rejects a long string that the cast would truncate.
+   */
+  private static final Set<String> PARAMETER_CAST_TYPES =
+      Set.of(
+          "bool",
+          "bpchar",
+          "bytea",
+          "cidr",
+          "citext",
+          "date",
+          "float4",
+          "float8",
+          "inet",
+          "int2",
+          "int4",
+          "int8",
+          "json",
+          "jsonb",
+          "numeric",
+          "text",
+          "time",
+          "timestamp",
+          "timestamptz",
+          "uuid",
+          "varchar");
+
+  private final Splicer splicer;
+  private final List<Literal> literals = new ArrayList<>();
+  private final List<Integer> types = new ArrayList<>();
+
+  private LiteralExtractor(String sql) {
+    this.splicer = new Splicer(sql);
+  }
+
+  /**
+   * Returns null if {@code statement}, which must have no parameter, has no literal or too many.
+   */
+  public static @Nullable LiteralTemplate extractLiterals(String sql, Statement statement) {
+    var extractor = new LiteralExtractor(sql);
+    extractor.visitStatement(statement);
+    return extractor.literals.isEmpty() || extractor.literals.size() > MAX_LITERAL_COUNT
+        ? null
+        : new LiteralTemplate(
+            extractor.splicer.renderSpan(new Span(0, sql.length())),
+            extractor.types.stream().mapToInt(Integer::intValue).toArray(),
+            extractor.literals,
+            statement);
+  }
+
+  private void visitStatement(Statement statement) {
+    switch (statement) {
+      case Query query -> {
+        if (query.body() instanceof QueryBody.Select select) {
+          visitValue(select.where());
+        }
+        // LIMIT stays: it rarely varies, and a generic plan needs its value.
+        visitValue(query.offset());
+      }
+      case Modification modification -> {
+        modification.assignments().forEach(assignment -> visitValue(assignment.value()));
+        visitValue(modification.where());
+      }
+      case Insert insert -> {
+        if (insert.source() != null && insert.source().body() instanceof QueryBody.Values rows) {
+          rows.rows().forEach(row -> row.cells().forEach(this::visitValue));
+        }
+      }
+    }
+  }
+
+  /** Visits an expression whose context gives a type to an untyped string. */
+  private void visitValue(@Nullable Expression expression) {
+    switch (expression) {
+      case Literal literal when literal.kind() == LiteralKind.STRING ->
+          splicer.replaceSpan(literal.span(), addParameter(literal, TypeOids.UNSPECIFIED));
+      case Literal literal when literal.kind() == LiteralKind.NUMBER -> {
+        int type = getNumberType(literal.value());
+        if (type != TypeOids.UNSPECIFIED) {
+          splicer.replaceSpan(literal.span(), addParameter(literal, type));
+        }
+      }
+      case Expression.Cast cast when !cast.hasModifier() -> visitCast(cast);
+      case Operation operation -> visitOperation(operation);
+      case null, default -> {}
+    }
+  }
+
+  private void visitCast(Expression.Cast cast) {
+    Span operand = cast.operand().span();
+    if (!PARAMETER_CAST_TYPES.contains(cast.typeName())) {
+      return;
+    }
+    if (operand.end() < cast.span().end()) {
+      visitValue(cast.operand());
+    } else if (List.of("timestamptz", "timestamp", "date", "uuid").contains(cast.typeName())
+        && ((Literal) cast.operand()).kind() == LiteralKind.STRING) {
+      String parameter = addParameter((Literal) cast.operand(), TypeOids.UNSPECIFIED);
+      splicer.replaceSpan(cast.span(), parameter + "::" + cast.typeName());
+    }
+  }
+
+  private void visitOperation(Operation operation) {
+    List<Expression> operands = operation.operands();
+    Expression first = operands.isEmpty() ? operation : operands.getFirst();
+    switch (operation.operator()) {
+      case AND, OR, ARRAY -> operands.forEach(this::visitValue);
+      case EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, IN_LIST, IN_ARRAY, OTHER -> {
+        boolean comparesFields =
+            operation.operator() != Operator.OTHER
+                && operation.operator() != Operator.BETWEEN
+                && isRow(first);
+        // BETWEEN, IN and IS NULL give their first operand several types or none.
+        if (!(first instanceof Literal)) {
+          visitValue(first);
+        }
+        for (Expression operand : operands.subList(1, operands.size())) {
+          (comparesFields && isRow(operand) ? operand.getChildren() : List.of(operand))
+              .forEach(this::visitValue);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static boolean isRow(Expression expression) {
+    return expression instanceof Operation operation && operation.operator() == Operator.ROW;
+  }
+
+  private String addParameter(Literal literal, int type) {
+    literals.add(literal);
+    types.add(type);
+    return "$" + literals.size();
+  }
+
+  /** Returns the type of a plain decimal literal, and UNSPECIFIED for any other spelling. */
+  static int getNumberType(String number) {
+    boolean hasPoint = false;
+    int start = number.startsWith("-") ? 1 : 0;
+    for (int index = start; index < number.length(); index++) {
+      char character = number.charAt(index);
+      hasPoint |= character == '.';
+      if (character != '.' && (character < '0' || character > '9')) {
+        return TypeOids.UNSPECIFIED;
+      }
+    }
+    if (hasPoint) {
+      return TypeOids.NUMERIC;
+    }
+    if (number.length() - start <= MAX_INT4_DIGITS) {
+      return TypeOids.INT4;
+    }
+    if (number.length() - start > MAX_EXACT_INTEGER_DIGITS) {
+      return TypeOids.UNSPECIFIED;
+    }
+    int bitCount = new BigInteger(number).bitLength();
+    return bitCount < Integer.SIZE
+        ? TypeOids.INT4
+        : bitCount < Long.SIZE ? TypeOids.INT8 : TypeOids.NUMERIC;
+  }
+}
