@@ -5,6 +5,7 @@ import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
+import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.WriteSet;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Autocommit statements that run as one transaction. The reads come first, so that none sees a
@@ -57,6 +59,13 @@ final class Batch {
 
   final long startNanos = Environment.getNanos();
 
+  /** The count of the first {@code statements} that were answered before the commit. */
+  private int finishedCount;
+
+  /** The combined reads to queue again. Null until the groups are finished. */
+  private @Nullable List<PendingStatement> groupRetries;
+
+  private ReplyFence.@Nullable Commit fencedCommit;
   private long commitTimestamp;
   private long commitCounter;
 
@@ -99,6 +108,7 @@ final class Batch {
   /**
    * Runs the statements, and leaves {@code backend} outside a transaction. Writes commit in a
    * second exchange, because their timestamp must follow those of all commits that they have read.
+   * The reads are answered between the two exchanges.
    */
   CompletableFuture<Outcome> runCommands(
       ShardResources shard, Backend backend, BucketSet writtenBuckets) {
@@ -115,17 +125,14 @@ final class Batch {
 
   private CompletableFuture<Outcome> commitWrites(
       ShardResources shard, Backend backend, BucketSet writtenBuckets) {
+    long nowNanos = Environment.getNanos();
+    finishReads(shard.metrics(), nowNanos);
+    fencedCommit = shard.writes().beginBatch(writtenBuckets);
     setWritesMayBeVisible(true);
     TableSet tables = TableSet.EMPTY;
     BucketSet buckets = writtenBuckets;
-    long nowNanos = Environment.getNanos();
-    for (PendingStatement statement : statements) {
-      statement.beginWait(WaitReason.COMMIT, nowNanos);
-    }
-    for (ReadGroup group : groups) {
-      group.reads().forEach(read -> read.beginWait(WaitReason.COMMIT, nowNanos));
-    }
     for (PendingStatement write : statements.subList(readCount, statements.size())) {
+      write.beginWait(WaitReason.COMMIT, nowNanos);
       tables = tables.union(write.profile.writtenTables);
       buckets = write.request.buckets().isEmpty() ? BucketSet.ALL : buckets;
     }
@@ -146,6 +153,22 @@ final class Batch {
               commitTimestamp = ((Completed) reply).timestamp();
               return new Outcome(commands.size(), null);
             });
+  }
+
+  /** The reads ran before the writes, so their results hold whether or not those commit. */
+  private void finishReads(ShardMetrics metrics, long nowNanos) {
+    recordLatencies(metrics, nowNanos, readCount);
+    groupRetries = finishGroups(new Outcome(commands.size(), null), metrics);
+    for (; finishedCount < readCount; finishedCount++) {
+      statements.get(finishedCount).completeWithReply(createReply(finishedCount));
+    }
+  }
+
+  /** Releases the replies that may reveal the writes. Must follow {@link #finishStatements}. */
+  void finishCommit() {
+    if (fencedCommit != null) {
+      fencedCommit.finish();
+    }
   }
 
   private void appendStatement(int index) {
@@ -194,10 +217,14 @@ final class Batch {
   }
 
   void recordLatencies(ShardMetrics metrics, long nowNanos) {
-    for (ReadGroup group : groups) {
+    recordLatencies(metrics, nowNanos, statements.size());
+  }
+
+  private void recordLatencies(ShardMetrics metrics, long nowNanos, int endIndex) {
+    for (ReadGroup group : groupRetries == null ? groups : List.<ReadGroup>of()) {
       group.reads().forEach(read -> recordLatency(metrics, read, nowNanos));
     }
-    for (PendingStatement statement : statements) {
+    for (PendingStatement statement : statements.subList(finishedCount, endIndex)) {
       recordLatency(metrics, statement, nowNanos);
     }
   }
@@ -216,6 +243,9 @@ final class Batch {
 
   /** Replies to the combined reads that have a result, and returns those to queue again. */
   List<PendingStatement> finishGroups(Outcome outcome, ShardMetrics metrics) {
+    if (groupRetries != null) {
+      return groupRetries;
+    }
     var retries = new ArrayList<PendingStatement>();
     int completedCount = outcome.completedCount() - firstGroupIndex;
     for (int index = 0; index < groups.size(); index++) {
@@ -238,7 +268,7 @@ final class Batch {
     SqlException error = outcome.error();
     int failedIndex = countCompletedStatements(outcome);
     var retries = new ArrayList<PendingStatement>();
-    for (int index = 0; index < statements.size(); index++) {
+    for (int index = finishedCount; index < statements.size(); index++) {
       PendingStatement statement = statements.get(index);
       statement.endExecution();
       if (error == null) {

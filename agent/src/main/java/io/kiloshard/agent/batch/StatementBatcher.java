@@ -8,7 +8,6 @@ import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.OverloadDetector;
-import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;
 import io.kiloshard.agent.waits.WaitReason;
@@ -235,7 +234,6 @@ final class StatementBatcher {
     lastSendNanos = sendNanos;
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
-    ReplyFence.Commit commit = shard.writes().beginBatch(writtenBuckets);
     shard.restartOnFailure(
         batch
             .runCommands(shard, backend, writtenBuckets)
@@ -257,7 +255,7 @@ final class StatementBatcher {
                       .reversed()
                       .forEach(this::requeueStatement);
                   groupRetries.reversed().forEach(this::requeueStatement);
-                  commit.finish();
+                  batch.finishCommit();
                   if (batch.countUndoneWrites(outcome) > 0) {
                     // These writes replay by themselves, so that later failures cannot starve them.
                     nextBatchLimit = batch.countUndoneWrites(outcome);
