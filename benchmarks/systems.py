@@ -172,6 +172,24 @@ def start_postgresql(directory, options, server_count=1, extra_settings=None):
 
 
 @contextlib.contextmanager
+def start_pgbouncer(directory: Path, options: argparse.Namespace) -> Iterator[System]:
+    """Starts one PostgreSQL behind PgBouncer in session mode, which shows the cost of one hop."""
+    with start_postgresql(directory, options) as server:
+        password = (directory / "password").read_text()
+        (directory / "users.txt").write_text(f'"bench" "{password}"')
+        (directory / "pgbouncer.ini").write_text(
+            f"[databases]\npostgres = host={HOST} port={options.port + 1}\n"
+            f"[pgbouncer]\nlisten_addr = {HOST}\nlisten_port = {options.port}\nunix_socket_dir =\n"
+            "auth_type = scram-sha-256\nauth_file = users.txt\ndefault_pool_size = 2000\nmax_client_conn = 2000\n")
+        log_file = directory / "pgbouncer.log"
+        program = shutil.which("pgbouncer") or "/usr/sbin/pgbouncer"
+        with start_process([program, "pgbouncer.ini"], log_file, signal.SIGKILL, user=POSTGRES_USER) as pooler:
+            wait_until_ready(pooler, log_file, lambda: is_listening(options.port))
+            urls = [f"postgresql://bench:{password}@{HOST}:{options.port}/postgres"]
+            yield System(urls, {"proxy": [pooler.pid], **server.pids_by_role}, format_url_arguments(urls))
+
+
+@contextlib.contextmanager
 def start_citus(directory: Path, options: argparse.Namespace) -> Iterator[System]:
     """Starts a coordinator, and a worker for each shard. The extension must be installed."""
     settings = {

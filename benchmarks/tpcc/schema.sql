@@ -1,4 +1,4 @@
--- A schema modelled on TPC-C. Set the psql variables warehouse_count and is_sharded.
+-- A schema modelled on TPC-C. Set the psql variable is_sharded.
 CREATE TABLE warehouse (w_id int PRIMARY KEY, w_name text, w_address text, w_tax numeric(4, 4), w_ytd numeric(12, 2));
 CREATE TABLE district (
   w_id int, d_id int, d_name text, d_address text, d_tax numeric(4, 4), d_ytd numeric(12, 2), d_next_o_id int,
@@ -31,28 +31,3 @@ CREATE TABLE item (i_id int PRIMARY KEY, i_name text, i_price numeric(5, 2), i_d
 
 CREATE INDEX ON customer (w_id, d_id, c_last, c_first);
 CREATE INDEX ON orders (w_id, d_id, c_id, o_id);
-
-INSERT INTO item SELECT i, left(md5(i::text), 20), 1 + i % 9900 / 100.0, md5(i::text) FROM generate_series(1, 100000) i;
-
--- Each statement loads one warehouse. Orders from 2101 on are not delivered yet.
-SELECT format(statement, w) FROM generate_series(1, :warehouse_count) w, unnest(ARRAY[
-  $$INSERT INTO warehouse VALUES (%s, 'warehouse', repeat('a', 60), 0.1, 300000)$$,
-  $$INSERT INTO district SELECT %s, d, 'district', repeat('a', 60), 0.1, 30000, 3001 FROM generate_series(1, 10) d$$,
-  $$INSERT INTO customer
-    SELECT %s, d, c, left(md5(c::text), 12), 'name' || c %% 1000, repeat('a', 80),
-           CASE WHEN c %% 10 = 0 THEN 'BC' ELSE 'GC' END, c %% 50 / 100.0, -10, 10, 1, 0, repeat(md5(c::text), 12)
-      FROM generate_series(1, 10) d, generate_series(1, 3000) c$$,
-  $$INSERT INTO history SELECT %1$s, d, %1$s, d, c, now(), 10, 'initial payment'
-      FROM generate_series(1, 10) d, generate_series(1, 3000) c$$,
-  $$INSERT INTO orders
-    SELECT %s, d, o, 1 + o * 7 %% 3000, now(), CASE WHEN o <= 2100 THEN 1 + o %% 10 END, 5 + o %% 11, true
-      FROM generate_series(1, 10) d, generate_series(1, 3000) o$$,
-  $$INSERT INTO new_order SELECT %s, d, o FROM generate_series(1, 10) d, generate_series(2101, 3000) o$$,
-  $$INSERT INTO order_line
-    SELECT %1$s, d, o, n, 1 + (d * 104729 + o * 7919 + n * 997) %% 100000, %1$s, CASE WHEN o <= 2100 THEN now() END, 5,
-           CASE WHEN o <= 2100 THEN 0 ELSE o + n END, repeat('d', 24)
-      FROM generate_series(1, 10) d, generate_series(1, 3000) o, generate_series(1, 5 + o %% 11) n$$,
-  $$INSERT INTO stock SELECT %s, i, 10 + i %% 91, repeat('d', 240), 0, 0, 0, md5(i::text)
-      FROM generate_series(1, 100000) i$$]) AS statement \gexec
-
-ANALYZE warehouse, district, customer, history, orders, new_order, order_line, stock, item;
