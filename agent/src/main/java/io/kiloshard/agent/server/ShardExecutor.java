@@ -201,7 +201,7 @@ public final class ShardExecutor {
         && shard.commitCounter().hasCommit(commitCounter);
   }
 
-  ShardResources getResources() {
+  public ShardResources getResources() {
     return shard;
   }
 

@@ -14,7 +14,6 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement.Access;
-import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,37 +24,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MixedBatchTest extends AgentFixture {
   private static final String RUNS_ALONE = "XX123";
 
-  /** The deferred trigger holds the commit, and then fails it if the amount is 0. */
+  /** The deferred trigger holds the commit until row 2 exists, and then fails it if the amount is 0. */
   @ParameterizedTest
   @CsvSource({"1, INSERT 0 1, 1", "0, " + RUNS_ALONE + ", 0"})
   void readsAreAnsweredBeforeTheCommitAndSeeNoWrite(
       String amount, String expectedWriteReply, String expectedRowCount) throws Exception {
-    proxy.runWrite(
+    assertThat(proxy.runWrite(
         """
         CREATE OR REPLACE FUNCTION hold_commit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-          WHILE NOT pg_try_advisory_xact_lock(7) LOOP PERFORM pg_sleep(0.01); END LOOP;
+          WHILE NOT EXISTS (SELECT FROM items WHERE id = 2) LOOP PERFORM pg_sleep(0.01); END LOOP;
           PERFORM 1 / NEW.amount;
           RETURN NULL;
-        END $$""");
-    proxy.runWrite(
-        "CREATE CONSTRAINT TRIGGER hold_commit AFTER INSERT ON items INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hold_commit()");
+        END $$""")).isEqualTo("CREATE FUNCTION");
+    assertThat(proxy.runWrite(
+        "CREATE CONSTRAINT TRIGGER hold_commit AFTER INSERT ON items INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION hold_commit()")).isEqualTo("CREATE TRIGGER");
     ShardCall read = ShardCall.ofText(Access.READ, "SELECT count(*) FROM items");
     ShardCall write =
         ShardCall.ofText(Access.BATCHED_WRITE, "INSERT INTO items VALUES (1, $1)", amount);
 
-    List<CompletableFuture<ShardReply>> replies;
-    try (Connection holder = agent.getPostgres().openConnection()) {
-      holder.createStatement().execute("SELECT pg_advisory_lock(7)");
-      replies = sendAsOneBatch(read, write, read);
-      agent.waitForBackends(1, "wait_event = 'PgSleep'");
+    List<CompletableFuture<ShardReply>> replies = sendAsOneBatch(read, write, read);
+    agent.waitForBackends(1, "wait_event = 'PgSleep'");
+    List<Boolean> completions = replies.stream().map(CompletableFuture::isDone).toList();
+    proxy.runWrite("INSERT INTO items VALUES (2)");
 
-      assertThat(replies).map(CompletableFuture::isDone).containsExactly(true, false, true);
-    }
-
+    assertThat(completions).containsExactly(true, false, true);
     assertThat(awaitText(replies.get(0))).isEqualTo("0");
     assertThat(awaitText(replies.get(1))).isEqualTo(expectedWriteReply);
     assertThat(awaitText(replies.get(2))).isEqualTo("0");
-    assertThat(proxy.runRead("SELECT count(*) FROM items")).isEqualTo(expectedRowCount);
+    assertThat(proxy.runRead("SELECT count(*) FROM items WHERE id = 1")).isEqualTo(expectedRowCount);
   }
 
   private List<CompletableFuture<ShardReply>> sendAsOneBatch(ShardCall... calls) throws Exception {
@@ -74,7 +70,7 @@ class MixedBatchTest extends AgentFixture {
             var request =
                 new Execute(0, call, proxy.settings, null, BucketSet.of(1), proxy.catalogVersion, null, replies.size(), 1500, 0);
             batcher.addStatement(
-                new PendingStatement(shard, this, request, new StatementProfile(call.statement()), false, reply::complete));
+                shard.requests().addRequest(new PendingStatement(shard, this, request, new StatementProfile(call.statement()), false, reply::complete)));
           }
         };
     shard.runtime().getEventLoop().submit(queueCalls).get();
