@@ -24,20 +24,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MixedBatchTest extends AgentFixture {
   private static final String RUNS_ALONE = "XX123";
 
-  /** The deferred trigger holds the commit until row 2 exists, and then fails it if the amount is 0. */
+  /**
+   * The deferred trigger holds the commit until row 2 exists, and then fails it if the amount is 0.
+   */
   @ParameterizedTest
   @CsvSource({"1, INSERT 0 1, 1", "0, " + RUNS_ALONE + ", 0"})
   void readsAreAnsweredBeforeTheCommitAndSeeNoWrite(
       String amount, String expectedWriteReply, String expectedRowCount) throws Exception {
-    assertThat(proxy.runWrite(
-        """
+    assertThat(
+            proxy.runWrite(
+                """
         CREATE OR REPLACE FUNCTION hold_commit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           WHILE NOT EXISTS (SELECT FROM items WHERE id = 2) LOOP PERFORM pg_sleep(0.01); END LOOP;
           PERFORM 1 / NEW.amount;
           RETURN NULL;
-        END $$""")).isEqualTo("CREATE FUNCTION");
-    assertThat(proxy.runWrite(
-        "CREATE CONSTRAINT TRIGGER hold_commit AFTER INSERT ON items INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION hold_commit()")).isEqualTo("CREATE TRIGGER");
+        END $$"""))
+        .isEqualTo("CREATE FUNCTION");
+    assertThat(
+            proxy.runWrite(
+                "CREATE CONSTRAINT TRIGGER hold_commit AFTER INSERT ON items INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION hold_commit()"))
+        .isEqualTo("CREATE TRIGGER");
     ShardCall read = ShardCall.ofText(Access.READ, "SELECT count(*) FROM items");
     ShardCall write =
         ShardCall.ofText(Access.BATCHED_WRITE, "INSERT INTO items VALUES (1, $1)", amount);
@@ -51,7 +57,8 @@ class MixedBatchTest extends AgentFixture {
     assertThat(awaitText(replies.get(0))).isEqualTo("0");
     assertThat(awaitText(replies.get(1))).isEqualTo(expectedWriteReply);
     assertThat(awaitText(replies.get(2))).isEqualTo("0");
-    assertThat(proxy.runRead("SELECT count(*) FROM items WHERE id = 1")).isEqualTo(expectedRowCount);
+    assertThat(proxy.runRead("SELECT count(*) FROM items WHERE id = 1"))
+        .isEqualTo(expectedRowCount);
   }
 
   private List<CompletableFuture<ShardReply>> sendAsOneBatch(ShardCall... calls) throws Exception {
@@ -68,9 +75,28 @@ class MixedBatchTest extends AgentFixture {
             var reply = new CompletableFuture<ShardReply>();
             replies.add(reply);
             var request =
-                new Execute(0, call, proxy.settings, null, BucketSet.of(1), proxy.catalogVersion, null, replies.size(), 1500, 0);
+                new Execute(
+                    0,
+                    call,
+                    proxy.settings,
+                    null,
+                    BucketSet.of(1),
+                    proxy.catalogVersion,
+                    null,
+                    replies.size(),
+                    1500,
+                    0);
             batcher.addStatement(
-                shard.requests().addRequest(new PendingStatement(shard, this, request, new StatementProfile(call.statement()), false, reply::complete)));
+                shard
+                    .requests()
+                    .addRequest(
+                        new PendingStatement(
+                            shard,
+                            this,
+                            request,
+                            new StatementProfile(call.statement()),
+                            false,
+                            reply::complete)));
           }
         };
     shard.runtime().getEventLoop().submit(queueCalls).get();

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
-import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.Result;

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.sql.rewrite.LiteralTemplate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TypeOids;
@@ -10,6 +9,7 @@ import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
+import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.ddl.DdlEngine;
@@ -8,6 +7,7 @@ import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.command.CommandParser;
 import io.kiloshard.sql.command.SessionCall;
 import io.kiloshard.sql.command.SessionCallParser;
+import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.StatementSplitter;
 import io.kiloshard.sql.syntax.Token;
@@ -68,7 +68,16 @@ public record StatementText(
 
   /** Returns the text of a statement that differs from this one only in its literals. */
   StatementText withLiterals(String newSql, LiteralTemplate newTemplate) {
-    return new StatementText(newSql, command, sessionCalls, mayReadProxySetting, mayLookUpTypes, isDdl, isCopy, isCopyOfQuery, newTemplate);
+    return new StatementText(
+        newSql,
+        command,
+        sessionCalls,
+        mayReadProxySetting,
+        mayLookUpTypes,
+        isDdl,
+        isCopy,
+        isCopyOfQuery,
+        newTemplate);
   }
 
   boolean isLock() {
@@ -106,6 +115,7 @@ public record StatementText(
             KnownOids.mayLookUpTypes(tokens),
             DdlEngine.isDdl(tokens),
             !tokens.isEmpty() && tokens.getFirst().is("copy"),
-            tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("), null);
+            tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("),
+            null);
   }
 }

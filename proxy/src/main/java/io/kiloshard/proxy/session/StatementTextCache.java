@@ -73,7 +73,9 @@ final class StatementTextCache {
         template == null
             ? new Entry(query, text, null)
             : new Entry(
-                query, text.withLiterals(text.sql(), template), new LiteralPattern(query, template));
+                query,
+                text.withLiterals(text.sql(), template),
+                new LiteralPattern(query, template));
     entriesByShape
         .asMap()
         .merge(

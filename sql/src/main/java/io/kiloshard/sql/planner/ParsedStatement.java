@@ -1,11 +1,11 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.rewrite.LiteralExtractor;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.rewrite.InternalObjects;
+import io.kiloshard.sql.rewrite.LiteralExtractor;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
 import io.kiloshard.sql.syntax.Lexer;
@@ -88,7 +88,8 @@ public final class ParsedStatement {
    */
   public static @Nullable LiteralTemplate findSharedTemplate(String sql) {
     try {
-      return new ParsedStatement(sql, new int[0], Catalog.createInitial(List.of()), List.of()).findSharedTemplate();
+      return new ParsedStatement(sql, new int[0], Catalog.createInitial(List.of()), List.of())
+          .findSharedTemplate();
     } catch (SqlException reportedByPlanner) {
       return null;
     }

@@ -167,8 +167,7 @@ public final class StatementPlanner {
         ? null
         : () -> {
           Plan plan = planRewritten(statement, template.getSql(), template.getParameterTypes());
-          return template.isEquivalent(                  plan.description().parameterTypes(),
-                  context.getCatalog())
+          return template.isEquivalent(plan.description().parameterTypes(), context.getCatalog())
               ? new Plan(
                   new Description(new int[0], plan.description().fields()),
                   new BindLiteralsNode(template.getParameters(), plan.root()),

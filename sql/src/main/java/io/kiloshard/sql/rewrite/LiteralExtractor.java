@@ -1,8 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.Literal;
 import io.kiloshard.sql.syntax.Expression.LiteralKind;
@@ -17,14 +15,13 @@ import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates a {@link LiteralTemplate}. It replaces a literal only where PostgreSQL types a parameter in the
- * same way, and never in a clause whose expressions must match those of another.
+ * Creates a {@link LiteralTemplate}. It replaces a literal only where PostgreSQL types a parameter
+ * in the same way, and never in a clause whose expressions must match those of another.
  */
 public final class LiteralExtractor {
   private static final int MAX_LITERAL_COUNT = 1_000;

@@ -3,8 +3,8 @@ package io.kiloshard.sql.rewrite;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.sql.planner.ParsedStatement;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.sql.planner.ParsedStatement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -27,11 +27,49 @@ class LiteralPatternTest {
 
   private static final List<String> LITERALS =
       List.of(
-          "1", "42", "007", "-3", "-0", "2147483647", "2147483648", "-2147483648", "-2147483649",
-          "9223372036854775808", "123456789012345678901", "1.5", "20.25", "-0.5", "1.", ".5", "1e3",
-          "0x1F", "1_0", "1.2.3", "''", "'a'", "'it''s'", "''''", "'é€'", "'a\\'", "'\\x80'",
-          "'*/'", "'\n1'", "'a'\n'b'", "' NOW '", "'today'", "'1'", "'-1'", "'", "E'a'", "$$a$$",
-          "$1", "NULL", "1 OR 1=1", "'a' OR 'b'='b'", "1; SELECT 1", "");
+          "1",
+          "42",
+          "007",
+          "-3",
+          "-0",
+          "2147483647",
+          "2147483648",
+          "-2147483648",
+          "-2147483649",
+          "9223372036854775808",
+          "123456789012345678901",
+          "1.5",
+          "20.25",
+          "-0.5",
+          "1.",
+          ".5",
+          "1e3",
+          "0x1F",
+          "1_0",
+          "1.2.3",
+          "''",
+          "'a'",
+          "'it''s'",
+          "''''",
+          "'é€'",
+          "'a\\'",
+          "'\\x80'",
+          "'*/'",
+          "'\n1'",
+          "'a'\n'b'",
+          "' NOW '",
+          "'today'",
+          "'1'",
+          "'-1'",
+          "'",
+          "E'a'",
+          "$$a$$",
+          "$1",
+          "NULL",
+          "1 OR 1=1",
+          "'a' OR 'b'='b'",
+          "1; SELECT 1",
+          "");
 
   @Test
   void matchesOtherValuesOfTheSameTypes() {
@@ -73,7 +111,9 @@ class LiteralPatternTest {
           assertThat(expected).as("%s after %s", other, sql).isNotNull();
           assertThat(matched.getSql()).as(other).isEqualTo(requireNonNull(expected).getSql());
           assertThat(matched.getParameterTypes()).as(other).isEqualTo(expected.getParameterTypes());
-          assertThat(matched.getParameters().values()).as(other).isDeepEqualTo(expected.getParameters().values());
+          assertThat(matched.getParameters().values())
+              .as(other)
+              .isDeepEqualTo(expected.getParameters().values());
         }
       }
     }
@@ -82,6 +122,8 @@ class LiteralPatternTest {
 
   private static String fillShape(String shape, String[] literals) {
     var remaining = List.of(literals).iterator();
-    return LITERAL_MARKER.matcher(shape).replaceAll(_ -> Matcher.quoteReplacement(remaining.next()));
+    return LITERAL_MARKER
+        .matcher(shape)
+        .replaceAll(_ -> Matcher.quoteReplacement(remaining.next()));
   }
 }
