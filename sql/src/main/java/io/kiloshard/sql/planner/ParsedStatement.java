@@ -5,6 +5,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.rewrite.InternalObjects;
+import io.kiloshard.sql.rewrite.LiteralExtractor;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
 import io.kiloshard.sql.syntax.Lexer;
@@ -49,7 +50,7 @@ public final class ParsedStatement {
     return tokens;
   }
 
-  public Statement getStatement() {
+  Statement getStatement() {
     if (statement == null) {
       statement = Parser.parseStatement(sql, getTokens());
     }
@@ -81,8 +82,20 @@ public final class ParsedStatement {
     return countParameters() + 1;
   }
 
-  /** Returns the template that can replace the statement before any other rewrite, or null. */
-  public @Nullable LiteralTemplate findSharedTemplate() {
+  /**
+   * Returns the template that can replace {@code sql} before any other rewrite, under any catalog.
+   * Returns null if there is none, or if {@code sql} is invalid.
+   */
+  public static @Nullable LiteralTemplate findSharedTemplate(String sql) {
+    try {
+      return new ParsedStatement(sql, new int[0], Catalog.createInitial(List.of()), List.of())
+          .findSharedTemplate();
+    } catch (SqlException reportedByPlanner) {
+      return null;
+    }
+  }
+
+  @Nullable LiteralTemplate findSharedTemplate() {
     return getTokens().isEmpty() || getTokens().getFirst().is("explain") || needsLiterals()
         ? null
         : extractTemplate();
@@ -96,7 +109,7 @@ public final class ParsedStatement {
 
   @Nullable LiteralTemplate extractTemplate() {
     return !keepsLiterals && countParameters() == 0
-        ? LiteralTemplate.extractLiterals(sql, getStatement())
+        ? LiteralExtractor.extractLiterals(sql, getStatement())
         : null;
   }
 
