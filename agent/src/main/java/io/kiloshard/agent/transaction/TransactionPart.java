@@ -258,19 +258,20 @@ public abstract class TransactionPart {
             .thenCompose(
                 newFence -> {
                   fence = newFence;
-                  return sendPrepare(newFence.getName())
-                      .thenCompose(reply -> finishPrepare(end, newFence, reply));
+                  CompletableFuture<ShardReply> prepared = sendPrepare(newFence.getName());
+                  CompletableFuture<Void> marked = io.kiloshard.core.concurrent.Experiment.getValue("early") == 1 ? markPending(end) : null;
+                  return prepared.thenCompose(reply -> finishPrepare(end, newFence, reply, marked));
                 })
             .thenAccept(request::completeWithReply));
   }
 
-  private CompletableFuture<ShardReply> finishPrepare(End end, Fence newFence, ShardReply reply) {
+  private CompletableFuture<ShardReply> finishPrepare(End end, Fence newFence, ShardReply reply, CompletableFuture<Void> marked) {
     if (!(reply instanceof Completed completed)) {
       markEnded(/* isCommitted= */ false);
       return CompletableFuture.completedFuture(reply);
     }
     markPrepared();
-    return markPending(end)
+    return (marked != null ? marked : markPending(end))
         .thenApply(
             _ -> {
               newFence.markPrepared();
