@@ -258,20 +258,19 @@ public abstract class TransactionPart {
             .thenCompose(
                 newFence -> {
                   fence = newFence;
-                  CompletableFuture<ShardReply> prepared = sendPrepare(newFence.getName());
-                  CompletableFuture<Void> marked = io.kiloshard.core.concurrent.Experiment.getValue("early") == 1 ? markPending(end) : null;
-                  return prepared.thenCompose(reply -> finishPrepare(end, newFence, reply, marked));
+                  return sendPrepare(newFence.getName())
+                      .thenCompose(reply -> finishPrepare(end, newFence, reply));
                 })
             .thenAccept(request::completeWithReply));
   }
 
-  private CompletableFuture<ShardReply> finishPrepare(End end, Fence newFence, ShardReply reply, CompletableFuture<Void> marked) {
+  private CompletableFuture<ShardReply> finishPrepare(End end, Fence newFence, ShardReply reply) {
     if (!(reply instanceof Completed completed)) {
       markEnded(/* isCommitted= */ false);
       return CompletableFuture.completedFuture(reply);
     }
     markPrepared();
-    return (marked != null ? marked : markPending(end))
+    return markPending(end)
         .thenApply(
             _ -> {
               newFence.markPrepared();

@@ -58,7 +58,7 @@ final class Participant {
   void recordWrite(ShardStatement statement, ShardReply reply, boolean isReadOnly) {
     written = true;
     hasWrittenInReadWriteMode |= !isReadOnly;
-    hasWritesToCommit |= !isReadOnly && (io.kiloshard.core.concurrent.Experiment.getValue("all") == 1 || !WriteEffects.hasMatchedNoRow(statement, reply));
+    hasWritesToCommit |= !isReadOnly && !WriteEffects.hasMatchedNoRow(statement, reply);
     if (reply instanceof ShardReply.Completed completed) {
       hints.addAll(completed.hints());
     }
