@@ -21,6 +21,7 @@ import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
@@ -151,6 +152,9 @@ public final class AgentServer implements AutoCloseable {
     }
     context.watchRoutingTable(shards::assignShards);
     context.getMetadataStore().watchRoutingTable(context::updateRoutingTable);
+    context
+        .getMetadataStore()
+        .watchRecord(SlowMachines.PATH, SlowMachines.class, context::updateSlowMachines);
     metrics.setReadinessCheck(shards::areAllActive);
   }
 }

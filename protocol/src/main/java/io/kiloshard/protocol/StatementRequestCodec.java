@@ -50,6 +50,7 @@ final class StatementRequestCodec {
         .setCommitCounter(execute.commitCounter())
         .setEntryGeneration(execute.entryGeneration())
         .setIsMultiRound(execute.isMultiRound())
+        .setDeadlineTime(execute.deadlineTime())
         .setKeyHash(call.keyHash())
         .setIsWholeStatement(call.isWholeStatement())
         .setRowLimit(call.rowLimit())
@@ -86,7 +87,8 @@ final class StatementRequestCodec {
         execute.getCommitCounter(),
         execute.hasReadScope() ? decodeReadScope(execute.getReadScope()) : null,
         execute.getEntryGeneration(),
-        execute.getIsMultiRound());
+        execute.getIsMultiRound(),
+        execute.getDeadlineTime());
   }
 
   Requests.Describe encodeDescribe(Describe describe) {

@@ -6,6 +6,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.net.Transport;
@@ -28,6 +29,7 @@ import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
+import io.kiloshard.proxy.transport.ClientPools;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -64,6 +66,11 @@ public final class ProxyServer implements AutoCloseable {
     FunctionCounter.builder(
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
         .register(metrics.getRegistry());
+    FunctionCounter.builder(
+            "kiloshard.proxy.slow.shard.rejections",
+            view.clientPools,
+            ClientPools::getRejectionCount)
+        .register(metrics.getRegistry());
     for (CutReason reason : CutReason.values()) {
       FunctionCounter.builder(
               "kiloshard.proxy.statement.cuts", view.getCutCounter(reason), LongAdder::sum)
@@ -72,6 +79,7 @@ public final class ProxyServer implements AutoCloseable {
     }
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
+    metadata.watchRecord(SlowMachines.PATH, SlowMachines.class, view::updateSlowMachines);
     metadata.watchRecord(
         RestartNotice.RECORD_PATH,
         RestartNotice.class,

@@ -112,7 +112,9 @@ public final class Admission implements BucketGate.Request, Runnable {
         yield !usesRows;
       }
       case ADMITTED -> {
-        owner.runAdmitted(statement);
+        if (!statement.abortIfExpired()) {
+          owner.runAdmitted(statement);
+        }
         yield false;
       }
     };

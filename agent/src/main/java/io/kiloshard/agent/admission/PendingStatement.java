@@ -10,6 +10,7 @@ import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -97,6 +98,7 @@ public final class PendingStatement extends PendingRequest {
   private @Nullable RowKey rowKey;
 
   private final ShardIsolation isolation;
+  private final ClusterClock clock;
 
   public PendingStatement(
       ShardResources shard,
@@ -107,6 +109,7 @@ public final class PendingStatement extends PendingRequest {
       Consumer<ShardReply> replySink) {
     super(shard.requests(), origin, request.queryId(), replySink);
     isolation = shard.isolation();
+    clock = shard.runtime().getAgent().getClusterClock();
     this.request = request;
     this.profile = profile;
     this.describeOnly = describeOnly;
@@ -295,6 +298,22 @@ public final class PendingStatement extends PendingRequest {
     if (batchedCommit != null) {
       batchedCommit.finish();
     }
+  }
+
+  /**
+   * Aborts the statement and returns true if its client's {@code statement_timeout} has expired.
+   */
+  public boolean abortIfExpired() {
+    if (request.deadlineTime() == 0) {
+      return false;
+    }
+    long earliest = clock.getEarliest();
+    if (earliest == ClusterClock.UNKNOWN || earliest < request.deadlineTime()) {
+      return false;
+    }
+    abort(
+        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+    return true;
   }
 
   public void beginBackendWait(BackendPool.Purpose purpose) {

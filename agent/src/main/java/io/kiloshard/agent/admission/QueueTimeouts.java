@@ -23,18 +23,18 @@ public final class QueueTimeouts {
 
   /** Must be called periodically. */
   public void abortExpired(long nowNanos) {
-    shard
-        .requests()
-        .findRequests(
-            request ->
-                request instanceof PendingStatement statement && isExpired(statement, nowNanos))
-        .forEach(request -> request.abort(createTimeoutError(request)));
+    for (PendingRequest request : shard.requests().findRequests(request -> !request.isRunning())) {
+      if (request instanceof PendingStatement statement
+          && !statement.abortIfExpired()
+          && hasQueuedTooLong(statement, nowNanos)) {
+        statement.abort(createTimeoutError(statement));
+      }
+    }
   }
 
-  private boolean isExpired(PendingStatement statement, long nowNanos) {
+  private boolean hasQueuedTooLong(PendingStatement statement, long nowNanos) {
     long cutoffNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(QUEUE_TIMEOUT_MILLIS);
-    if (statement.isRunning()
-        || statement.queueStartNanos - cutoffNanos >= 0
+    if (statement.queueStartNanos - cutoffNanos >= 0
         || statement.getWaitReason() == WaitReason.ADVISORY_LOCK) {
       return false;
     }
@@ -57,16 +57,15 @@ public final class QueueTimeouts {
     return !awaitsNewCopyBackend && !awaitsOtherReports && !isInAdvancingQueue;
   }
 
-  private SqlException createTimeoutError(PendingRequest request) {
+  private SqlException createTimeoutError(PendingStatement statement) {
     SqlException error =
         shard.createOverloadError(
             "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms");
-    WaitReason reason = request.getWaitReason();
+    WaitReason reason = statement.getWaitReason();
     if (reason != null) {
       error = error.withField('D', "The wait reason was " + reason.getLabel() + ".");
     }
-    return request instanceof PendingStatement statement
-            && statement.findAwaitedPurpose() == Purpose.SESSION_LOCK
+    return statement.findAwaitedPurpose() == Purpose.SESSION_LOCK
         ? error.withHint(
             "Each session-level advisory lock that is awaited, or held after a wait, uses a backend of the home"
                 + " shard. Raise shard_max_connections.")

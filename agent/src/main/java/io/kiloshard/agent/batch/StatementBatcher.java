@@ -281,6 +281,7 @@ final class StatementBatcher {
         && blocked.size() < 4 * BatchSizer.MAX_BATCH_SIZE
         && !queue.isEmpty()) {
       PendingStatement statement = queue.remove();
+      statement.abortIfExpired();
       if (statement.abortError != null) {
         statement.completeWithError(statement.abortError);
       } else if (shard.barrier().isStale(statement)) {

@@ -3,6 +3,7 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.ListingPlacement;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
@@ -57,7 +58,15 @@ public final class AgentNetwork implements SubscriberNetwork {
     RoutingTable routing = agent.getRoutingTable();
     return IntStream.of(
             Buckets.hashInteger(partitionHash), PartitionHashes.getEntryBucket(partitionHash))
+        .map(
+            bucket ->
+                ListingPlacement.findCachingBucket(routing, agent.getSlowAgentNames(), bucket))
         .anyMatch(bucket -> agent.findShard(routing.owners()[bucket]) != null);
+  }
+
+  @Override
+  public boolean isHandingOver() {
+    return agent.getSlowAgentNames().contains(agent.getName());
   }
 
   @Override

@@ -69,7 +69,8 @@ final class PageQueries {
         request.getCommitCounter(shard.shardId()),
         ReadScope.ofPage(request.call().findPartitionHash()),
         0,
-        request.call().query().index() != null);
+        request.call().query().index() != null,
+        /* deadlineTime= */ 0);
   }
 
   long getCommitStartNanos() {

@@ -19,6 +19,9 @@ interface SubscriberNetwork extends AgentConnector {
     return true;
   }
 
+  /** Tests whether this agent is slow, so that proxies send its pages to others. */
+  boolean isHandingOver();
+
   /** Returns the event loops of the other agents, the preferred witness first. */
   List<LoopAddress> listWitnessCandidates();
 }

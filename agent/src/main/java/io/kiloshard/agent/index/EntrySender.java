@@ -165,7 +165,8 @@ final class EntrySender {
             commitCountersByShard.getOrDefault(shardId, 0L),
             null,
             destination.generation(),
-            /* isMultiRound= */ false);
+            /* isMultiRound= */ false,
+ /* deadlineTime= */ 0);
     return CompletableFuture.completedFuture(shardId)
         .thenCompose(
             id ->

@@ -5,6 +5,7 @@ import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
@@ -21,6 +22,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,6 +61,7 @@ public final class AgentContext {
   private final Map<Integer, ShardRuntime> activeShards = new ConcurrentHashMap<>();
   private final List<Runnable> routingListeners = new ArrayList<>();
   private volatile RoutingTable routingTable;
+  private volatile Set<String> slowAgentNames = Set.of();
   private volatile RefusalHook refusalHook = (_, _) -> {};
 
   public AgentContext(
@@ -134,6 +137,14 @@ public final class AgentContext {
   /** Returns the disk space for rows that PostgreSQL has sent, and no proxy has fetched yet. */
   public SpoolFile.Storage getSpoolStorage() {
     return spoolStorage;
+  }
+
+  public void updateSlowMachines(SlowMachines machines) {
+    slowAgentNames = machines.reasonsByAgent().keySet();
+  }
+
+  public Set<String> getSlowAgentNames() {
+    return slowAgentNames;
   }
 
   public MeterRegistry getMeterRegistry() {

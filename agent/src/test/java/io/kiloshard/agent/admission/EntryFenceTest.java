@@ -49,6 +49,6 @@ class EntryFenceTest extends AgentFixture {
             0,
             null,
             generation,
-            false));
+            false, 0));
   }
 }

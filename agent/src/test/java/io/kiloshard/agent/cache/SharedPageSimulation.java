@@ -46,6 +46,12 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   private int readCount;
   boolean receivesPages = true;
 
+  /** Whether an idle subscriber ends its subscriptions as soon as a slow one does. */
+  boolean isHandingOver;
+
+  /** The subscriber that gets all pages, or -1 if they take turns. */
+  int cachingIndex = -1;
+
   /** Without witnesses, only its expiry ends a lease. */
   boolean hasWitnesses;
 
@@ -167,7 +173,9 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
 
   @Override
   void readPage(ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
-    services.get(readCount++ % services.size()).readPage(this, request, replySink);
+    services
+        .get(cachingIndex >= 0 ? cachingIndex : readCount++ % services.size())
+        .readPage(this, request, replySink);
   }
 
   @Override
@@ -178,6 +186,11 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   @Override
   public boolean receivesPages(long partitionHash) {
     return receivesPages;
+  }
+
+  @Override
+  public boolean isHandingOver() {
+    return isHandingOver;
   }
 
   @Override

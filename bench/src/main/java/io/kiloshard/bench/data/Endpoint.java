@@ -21,6 +21,9 @@ public record Endpoint(
     String host, int port, String database, String user, String password, boolean tls) {
   private static final int DEFAULT_PORT = 5432;
 
+  /** Each generator process is an application with a connection pool of its own. */
+  private static final String APPLICATION_NAME = "kiloshard-bench-" + ProcessHandle.current().pid();
+
   /** Parses {@code postgresql://user:password@host:port/database[?sslmode=require]}. */
   public static Endpoint parse(String url) {
     URI uri = URI.create(url.strip());
@@ -64,7 +67,15 @@ public record Endpoint(
                   .trustManager(InsecureTrustManagerFactory.INSTANCE)
                   .build()
               : null,
-          Map.of("user", user, "database", database, "client_encoding", "UTF8"),
+          Map.of(
+              "user",
+              user,
+              "database",
+              database,
+              "client_encoding",
+              "UTF8",
+              "application_name",
+              APPLICATION_NAME),
           password);
     } catch (SSLException e) {
       throw new UncheckedIOException(e);

@@ -36,6 +36,7 @@ public sealed interface ShardRequest {
    * @param buckets must all be owned by the shard. If empty, the shard must be a catalog member
    * @param queryId names the statement for {@link Cancel}, and its session: see {@link QueryIds}
    * @param holdBudgetMillis how much longer cutovers may hold this request
+   * @param deadlineTime the cluster time after which the statement must not start, or 0
    * @param commitCounter the highest value that the proxy has had from this shard, or 0
    * @param readScope null unless the reply is combined with others
    * @param entryGeneration 0 unless the call stores entries of a global index. It must then equal
@@ -56,7 +57,8 @@ public sealed interface ShardRequest {
       long commitCounter,
       @Nullable ReadScope readScope,
       long entryGeneration,
-      boolean isMultiRound)
+      boolean isMultiRound,
+      long deadlineTime)
       implements ShardRequest {
     public Execute(
         int shardId,
@@ -82,7 +84,8 @@ public sealed interface ShardRequest {
           commitCounter,
           null,
           0,
-          false);
+          false,
+          0);
     }
 
     public Execute withCall(ShardCall newCall) {
@@ -107,7 +110,8 @@ public sealed interface ShardRequest {
           commitCounter,
           readScope,
           entryGeneration,
-          hasOtherRounds);
+          hasOtherRounds,
+          deadlineTime);
     }
   }
 

@@ -5,6 +5,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.session.Session;
 import io.kiloshard.proxy.session.TransactionBlock;
+import io.kiloshard.proxy.transport.ClientPools;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class ActivityTracker {
   private final ClientConnection connection;
   private final Session session;
   private final StatementMetrics metrics;
+  private final ClientPools.Member poolMember;
   private String sql = "";
   private boolean isActive;
   private long stateStartNanos = Environment.getNanos();
@@ -27,6 +29,19 @@ final class ActivityTracker {
     this.connection = connection;
     this.session = session;
     this.metrics = metrics;
+    poolMember =
+        session
+            .getGateway()
+            .joinPool(
+                new ClientPools.Key(
+                    connection.getClientHost(),
+                    session.getSettings().getUser(),
+                    session.getSettingValues().getValue("application_name")));
+  }
+
+  void close() {
+    cancelTimeout();
+    poolMember.close();
   }
 
   /** Starts the statement's clock, unless its Parse message has already done so. */
@@ -45,10 +60,12 @@ final class ActivityTracker {
     long timeoutMillis = session.getSettingValues().getStatementTimeoutMillis();
     if (timeoutMillis > 0) {
       scheduleTimeout(timeoutMillis, () -> connection.cancelStatement(TIMEOUT_CAUSE));
+      session.getGateway().setStatementTimeout(timeoutMillis);
     }
   }
 
   void finishStatement() {
+    poolMember.finishStatement();
     if (isActive) {
       isActive = false;
       cancelTimeout();
@@ -62,6 +79,7 @@ final class ActivityTracker {
   /** Called whenever the connection starts to wait for the client. */
   void startIdleTimeout(boolean isInTransaction) {
     cancelTimeout();
+    poolMember.finishStatement();
     isActive = false;
     long timeoutMillis = session.getSettingValues().getIdleTimeoutMillis(isInTransaction);
     if (timeoutMillis > 0) {
@@ -89,6 +107,7 @@ final class ActivityTracker {
     if (timeout != null) {
       timeout.cancel(false);
       timeout = null;
+      session.getGateway().setStatementTimeout(0);
     }
   }
 

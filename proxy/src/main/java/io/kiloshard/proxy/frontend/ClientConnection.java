@@ -98,7 +98,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       context.connections().removeConnection(cancelKey);
     }
     if (established != null) {
-      established.activity().cancelTimeout();
+      established.activity().close();
       established.session().close();
     }
     copyStream.failReads(SessionClient.createDisconnectError());
@@ -188,6 +188,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     }
   }
 
+  String getClientHost() {
+    return ((InetSocketAddress) channel.remoteAddress()).getHostString();
+  }
+
   Optional<SessionActivity> describeActivity() {
     return Optional.ofNullable(established)
         .map(
@@ -250,6 +254,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             (session, failure) -> {
               if (failure != null) {
                 terminate(SqlException.from(failure));
+                return;
+              }
+              if (!channel.isActive()) {
+                session.close();
                 return;
               }
               loginTimeout.cancel(false);

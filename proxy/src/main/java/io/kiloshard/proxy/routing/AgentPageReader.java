@@ -5,6 +5,7 @@ import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.ListingPlacement;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ReadScope;
@@ -89,8 +90,10 @@ public final class AgentPageReader {
    */
   private CompletableFuture<Optional<RowBatch>> runAttempt(
       BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber, int probeCount) {
-    if (!isShared) {
-      dispatcher.checkOverload(buckets);
+    if (isShared) {
+      dispatcher.overloadCheck.checkSlowShard(findCachingShard(view.getRouting()));
+    } else {
+      dispatcher.overloadCheck.checkScatter(buckets);
     }
     Supplier<CompletableFuture<RowBatch>> read =
         () -> {
@@ -124,7 +127,8 @@ public final class AgentPageReader {
       }
     } else if (isRetryable) {
       // The probes of all waiting pages would overload a new primary.
-      Optional<CompletableFuture<Void>> failover = dispatcher.waitForFailover(unavailableBuckets);
+      Optional<CompletableFuture<Void>> failover =
+          dispatcher.rerouting.waitForFailover(unavailableBuckets);
       if (failover.isPresent() || probeCount < MAX_PROBE_COUNT) {
         int nextProbeCount = probeCount + (failover.isPresent() ? 0 : 1);
         return failover
@@ -188,9 +192,12 @@ public final class AgentPageReader {
 
   private int findCachingBucket() {
     long partitionHash = Objects.requireNonNull(call.findPartitionHash());
-    return call.indexLookup() != null
-        ? PartitionHashes.getEntryBucket(partitionHash)
-        : Buckets.hashInteger(partitionHash);
+    return ListingPlacement.findCachingBucket(
+        view.getRoutingTable(),
+        view.getSlowAgentNames(),
+        call.indexLookup() != null
+            ? PartitionHashes.getEntryBucket(partitionHash)
+            : Buckets.hashInteger(partitionHash));
   }
 
   /**

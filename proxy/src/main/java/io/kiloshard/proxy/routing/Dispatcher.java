@@ -5,10 +5,7 @@ import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.error.StaleCatalogException;
-import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageCall;
@@ -28,14 +25,9 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transaction.WriteEffects;
-import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.Futures;
-import io.kiloshard.proxy.transport.LoadShedder;
-import io.kiloshard.proxy.transport.RetryState;
-import io.kiloshard.proxy.transport.RoutingIndex;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -46,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * the request, and that the caller should route it again now.
  */
 final class Dispatcher {
-  private static final int LONG_SQL_LENGTH = 4096;
+  final OverloadCheck overloadCheck;
+  final Rerouting rerouting;
 
   private final SessionGateway session;
   private final ShardClient client;
@@ -54,12 +47,9 @@ final class Dispatcher {
   private final @Nullable Transaction transaction;
   private final SessionSettings settings;
   private final Round round;
-  private final RetryState retryState = new RetryState();
 
   private @Nullable ReadScope readScope;
   private @Nullable ShardCall lastCall;
-  private @Nullable ShardStatement lastDescribed;
-  private @Nullable Catalog compatibleCatalog;
 
   Dispatcher(
       SessionGateway session,
@@ -72,6 +62,8 @@ final class Dispatcher {
     this.settings = settings;
     client = session.getClient();
     statement = session.getStatement();
+    overloadCheck = new OverloadCheck(client, session.getPoolMember(), statement, transaction);
+    rerouting = new Rerouting(session, statement, transaction);
   }
 
   ShardClient getClient() {
@@ -237,6 +229,7 @@ final class Dispatcher {
       ShardCall call,
       @Nullable WriteValidation validation) {
     lastCall = call;
+    rerouting.lastStatement = call.statement();
     boolean writes = call.statement().access() != Access.READ;
     if (transaction != null) {
       transaction.checkBucketOwner(shardId, buckets);
@@ -260,14 +253,15 @@ final class Dispatcher {
                   sentSettings,
                   findStartTimes(call.statement()),
                   buckets,
-                  getRequestVersion(buckets),
+                  rerouting.getRequestVersion(buckets),
                   participation,
                   statement.queryId,
-                  retryState.getHoldBudgetMillis(),
+                  rerouting.getHoldBudgetMillis(),
                   client.getCommitCounter(shardId),
                   readScope,
                   0,
-                  statement.isMultiRound);
+                  statement.isMultiRound,
+                  findDeadlineTime(call));
             });
     if (!writes) {
       return reply;
@@ -298,9 +292,9 @@ final class Dispatcher {
         call,
         rowCount,
         settings,
-        getRequestVersion(group.getBuckets()),
+        rerouting.getRequestVersion(group.getBuckets()),
         statement.queryId,
-        retryState.getHoldBudgetMillis(),
+        rerouting.getHoldBudgetMillis(),
         commitCounters,
         startTime);
   }
@@ -311,7 +305,9 @@ final class Dispatcher {
         .thenCompose(
             reply ->
                 reply.isStaleCatalog()
-                    ? reloadCatalog(request.shardId(), group.getBuckets()).thenApply(_ -> reply)
+                    ? rerouting
+                        .reloadCatalog(request.shardId(), group.getBuckets())
+                        .thenApply(_ -> reply)
                     : CompletableFuture.completedFuture(reply))
         .thenApply(
             reply -> {
@@ -357,7 +353,7 @@ final class Dispatcher {
   }
 
   CompletableFuture<Optional<Description>> tryDescribe(int shardId, ShardStatement described) {
-    lastDescribed = described;
+    rerouting.lastStatement = described;
     // Parsing must see the transaction's own DDL, and would otherwise wait for its own table locks.
     Transaction owner =
         transaction != null
@@ -375,7 +371,7 @@ final class Dispatcher {
                     described,
                     sentSettings,
                     findStartTimes(described),
-                    getRequestVersion(BucketSet.EMPTY),
+                    rerouting.getRequestVersion(BucketSet.EMPTY),
                     participation,
                     statement.queryId))
         .thenCompose(
@@ -400,7 +396,7 @@ final class Dispatcher {
           new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "earlier statements have not run yet"));
     }
-    admitRequest(shardId);
+    overloadCheck.admitRequest(shardId);
     if (statement.cancellation != null) {
       return CompletableFuture.failedFuture(statement.cancellation);
     }
@@ -427,30 +423,10 @@ final class Dispatcher {
   }
 
   private CompletableFuture<ShardReply> sendAutocommit(ShardRequest request) {
-    admitRequest(request.shardId());
+    overloadCheck.admitRequest(request.shardId());
     return statement.cancellation != null
         ? CompletableFuture.failedFuture(statement.cancellation)
         : client.sendRequest(request);
-  }
-
-  private void admitRequest(int shardId) {
-    if (isRejectable() && !client.admitsStatement(shardId)) {
-      rejectStatement(shardId);
-    }
-    if (statement.cancellation == null) {
-      statement.contactedShardIds.set(shardId);
-    }
-  }
-
-  /** Fails all parts of a scatter before they are sent if one of their shards is overloaded. */
-  void checkOverload(BucketSet buckets) {
-    for (Assignment part : client.getView().getRouting().assignBuckets(buckets)) {
-      int shardId = part.shardId();
-      if (isRejectable()
-          && !(client.getLoadShedder().admitsScatter(shardId) && client.admitsStatement(shardId))) {
-        rejectStatement(shardId);
-      }
-    }
   }
 
   void recordPartError(int shardId, SqlException error) {
@@ -459,22 +435,25 @@ final class Dispatcher {
         && lastCall.statement().access() != Access.READ) {
       statement.rejectAttempt();
     }
-    if (statement.cancellation == null
-        && error.hasSqlState(SqlState.OVERLOADED)
-        && statement.transactionWriteCount == 0) {
-      client.getLoadShedder().recordRejectedScatter(shardId);
-    }
+    overloadCheck.recordPartError(shardId, error);
   }
 
-  /** A later rejection would waste the work that the statement or its transaction has done. */
-  private boolean isRejectable() {
-    return statement.contactedShardIds.isEmpty()
-        && statement.cancellation == null
-        && (transaction == null || !transaction.hasWritten());
+  private @Nullable StartTimes findStartTimes(ShardStatement shardStatement) {
+    Catalog staged = transaction == null ? null : transaction.getStagedCatalog();
+    return shardStatement.needsStartTimes(staged != null ? staged : rerouting.getRequestCatalog())
+        ? session.readClock()
+        : null;
   }
 
-  private void rejectStatement(int shardId) {
-    statement.cancellation = LoadShedder.createOverloadError("shard " + shardId + " or its agent");
+  /**
+   * Returns the client's deadline in cluster time, or 0 if its expiry would not cancel {@code
+   * call}.
+   */
+  private long findDeadlineTime(ShardCall call) {
+    return statement.equals(session.getStatement())
+            && call.statement().access() != Access.TRANSACTION_CONTROL
+        ? session.getDeadlineTime()
+        : 0;
   }
 
   /** Completes when the request may be sent again, or fails with the client's error. */
@@ -484,9 +463,9 @@ final class Dispatcher {
       case ShardReply.Failed failed when writes || !failed.isOutcomeUnknown() ->
           throw statement.translateError(failed.error());
       case NotExecuted refusal when refusal.reason() == Reason.NOT_OWNER ->
-          followRedirect(shardId, buckets, refusal.owners());
+          rerouting.followRedirect(shardId, buckets, refusal.owners());
       case NotExecuted refusal when refusal.reason() == Reason.STALE_CATALOG ->
-          reloadCatalog(shardId, buckets);
+          rerouting.reloadCatalog(shardId, buckets);
       case NotExecuted refusal when refusal.reason() == Reason.NO_TIMESTAMP_READS -> {
         if (statement.timestampRead != null) {
           statement.timestampRead.recordUnsupportedShard(shardId);
@@ -495,7 +474,7 @@ final class Dispatcher {
       }
       case NotExecuted refusal when refusal.reason() == Reason.SNAPSHOT_LOST ->
           throw recordLostSnapshot(shardId, buckets);
-      default -> waitForShard(shardId, buckets);
+      default -> rerouting.waitForShard(shardId, buckets);
     };
   }
 
@@ -510,122 +489,5 @@ final class Dispatcher {
           new CommitOrderCheck.Read(shardId, buckets, lastCall.statement().effects());
     }
     return new ReadConflictException();
-  }
-
-  private CompletableFuture<Void> followRedirect(
-      int shardId, BucketSet buckets, List<BucketOwner> owners) {
-    ClusterView view = client.getView();
-    view.updateOwners(owners);
-    RoutingIndex routing = view.getRouting();
-    List<Assignment> assignments = routing.assignBuckets(buckets);
-    boolean hasNewRoute =
-        assignments.stream().anyMatch(assignment -> assignment.shardId() != shardId)
-            && assignments.stream()
-                .allMatch(assignment -> routing.findShard(assignment.shardId()) != null);
-    if (hasNewRoute) {
-      retryState.recordRedirect(shardId);
-    }
-    CompletableFuture<Void> routed =
-        hasNewRoute && retryState.allowRetry()
-            ? CompletableFuture.completedFuture(null)
-            : client.refreshTopology(shardId).thenCompose(_ -> waitForShard(shardId, buckets));
-    if (transaction != null && transaction.hasSnapshot()) {
-      // The new owner's snapshot need not agree with what the old owner has already returned.
-      return routed.thenCompose(
-          _ ->
-              CompletableFuture.failedFuture(
-                  new SqlException(
-                      SqlState.SERIALIZATION_FAILURE, "a bucket moved during the transaction")));
-    }
-    return routed;
-  }
-
-  private CompletableFuture<Void> reloadCatalog(int shardId, BucketSet buckets) {
-    CompletableFuture<Void> loaded =
-        isCatalogStale(buckets)
-            ? CompletableFuture.completedFuture(null)
-            : client.refreshTopology(shardId);
-    return loaded.thenCompose(_ -> waitForShard(shardId, buckets));
-  }
-
-  private Catalog getRequestCatalog() {
-    return Objects.requireNonNullElse(compatibleCatalog, statement.catalogs.newest());
-  }
-
-  private long getRequestVersion(BucketSet buckets) {
-    return getRequestCatalog().getRequestVersion(buckets);
-  }
-
-  private @Nullable StartTimes findStartTimes(ShardStatement shardStatement) {
-    Catalog staged = transaction == null ? null : transaction.getStagedCatalog();
-    return shardStatement.needsStartTimes(staged != null ? staged : getRequestCatalog())
-        ? session.readClock()
-        : null;
-  }
-
-  /** A statement that has had an effect cannot run again, but unrelated DDL need not fail it. */
-  private boolean tryAdoptCatalog() {
-    Catalog planned = statement.catalogs.newest();
-    Catalog newest = client.getView().getCatalog();
-    ShardStatement sent = lastCall != null ? lastCall.statement() : lastDescribed;
-    if (sent == null
-        || (statement.transactionWriteCount == 0
-            && !statement.hasEffect(session)
-            && !statement.spansCatalogs
-            && !(statement.allowsNewerCatalogs && isSlowToPlan(sent)))
-        || sent.access() != Access.READ && !planned.shardIds().equals(newest.shardIds())
-        || sent.usesChangedTable(planned, newest)
-        || transaction == null && reliesOnClaims(sent, planned)) {
-      return false;
-    }
-    statement.spansCatalogs = true;
-    compatibleCatalog = newest;
-    return true;
-  }
-
-  /** A claim that was committed before its row may be gone under any newer catalog. */
-  private static boolean reliesOnClaims(ShardStatement sent, Catalog planned) {
-    return sent.access() != Access.READ
-        && planned.tables().stream()
-            .anyMatch(
-                table ->
-                    !table.globalUniqueKeys().isEmpty()
-                        && sent.effects().dependsOnTable(table.name()));
-  }
-
-  /** A schema statement is excluded, because it must start from the newest catalog. */
-  private static boolean isSlowToPlan(ShardStatement sent) {
-    return sent.effects().hasFlag(Effects.Flag.PLANNED)
-        || sent.access() == Access.READ && sent.sql().length() > LONG_SQL_LENGTH;
-  }
-
-  private boolean isCatalogStale(BucketSet buckets) {
-    return client.getView().getCatalog().getRequestVersion(buckets) > getRequestVersion(buckets);
-  }
-
-  /** Returns the delay before the next attempt if an owner of the buckets has lost an agent. */
-  Optional<CompletableFuture<Void>> waitForFailover(BucketSet buckets) {
-    return client.getView().getRouting().assignBuckets(buckets).stream()
-        .filter(part -> client.hasLostAgent(part.shardId()))
-        .findFirst()
-        .map(part -> waitForShard(part.shardId(), part.buckets()));
-  }
-
-  private CompletableFuture<Void> waitForShard(int shardId, BucketSet buckets) {
-    if (isCatalogStale(buckets) && !tryAdoptCatalog()) {
-      throw new StaleCatalogException();
-    }
-    client.refreshTopologyInBackground();
-    if (client.getView().isRestarting(shardId)) {
-      retryState.resetTimeout();
-    }
-    if (!retryState.allowRetry() || !client.permitsWaiting(statement.waitPermit, shardId)) {
-      ShardInfo shard = client.getView().getRouting().findShard(shardId);
-      throw new SqlException(
-              SqlState.UNAVAILABLE,
-              (shard == null ? "shard " + shardId : shard.name()) + " is unavailable")
-          .withHint("The statement was not applied. Retry it later.");
-    }
-    return client.scheduleDelay(retryState.increaseBackoffMillis());
   }
 }

@@ -41,7 +41,7 @@ final class Scatter {
       BucketSet buckets,
       Function<BucketSet, ShardCall> callFactory) {
     var scatter = new Scatter(view, dispatcher, callFactory);
-    dispatcher.checkOverload(buckets);
+    dispatcher.overloadCheck.checkScatter(buckets);
     scatter.sendParts(buckets);
     scatter.finishPart();
     return scatter.completion;

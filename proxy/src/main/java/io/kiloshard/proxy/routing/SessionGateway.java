@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Buckets;
@@ -19,6 +20,7 @@ import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.ClientPools;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.HashSet;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,6 +77,9 @@ public final class SessionGateway extends RoutingGateway {
   /** Null in a gateway without a client, whose statements use each shard's own time. */
   private @Nullable Supplier<StartTimes> clock;
 
+  private ClientPools.@Nullable Member poolMember;
+  private long deadlineTime;
+
   public SessionGateway(
       ShardClient client, SessionSettings settings, Consumer<SqlException> noticeConsumer) {
     this(client, settings, noticeConsumer, QueryIds.createSessionId());
@@ -100,6 +106,26 @@ public final class SessionGateway extends RoutingGateway {
 
   public void setClock(Supplier<StartTimes> clock) {
     this.clock = clock;
+  }
+
+  /** The caller must close the result. */
+  public ClientPools.Member joinPool(ClientPools.Key key) {
+    poolMember = client.getView().clientPools.addSession(key);
+    return poolMember;
+  }
+
+  ClientPools.@Nullable Member getPoolMember() {
+    return poolMember;
+  }
+
+  /** Tells shards not to start the statement's requests after {@code millis}. 0 removes that. */
+  public void setStatementTimeout(long millis) {
+    TimeInterval now = millis == 0 ? TimeInterval.UNKNOWN : client.getView().readClusterTime();
+    deadlineTime = now.isKnown() ? now.latest() + TimeUnit.MILLISECONDS.toNanos(millis) : 0;
+  }
+
+  long getDeadlineTime() {
+    return deadlineTime;
   }
 
   /** Makes {@link #getHomeShardId} return the present owner of the home bucket from now on. */
@@ -208,6 +234,7 @@ public final class SessionGateway extends RoutingGateway {
   /** Fails the current statement with {@code reason}, unless it finishes first. */
   public void cancelStatement(SqlException reason) {
     statement.cancellation = reason;
+    deadlineTime = 0;
     statement.contactedShardIds.stream()
         .forEach(
             shardId -> client.sendRequest(new ShardRequest.Cancel(shardId, statement.queryId)));

@@ -13,6 +13,10 @@ import java.util.function.Supplier;
 final class AgentLoad {
   private static final long PROBE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long QUEUEING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  final StallTracker stalls;
+
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
   private final Supplier<CompletableFuture<?>> probeSender;
   private final Runnable replyListener;
@@ -25,10 +29,15 @@ final class AgentLoad {
   AgentLoad(Supplier<CompletableFuture<?>> probeSender, Runnable replyListener) {
     this.replyListener = replyListener;
     this.probeSender = probeSender;
+    stalls = new StallTracker(probeSender, Environment::getNanos);
   }
 
   boolean hasPendingRequests() {
     return pendingCount > 0;
+  }
+
+  boolean isDelayingRequests() {
+    return sampling && Environment.getNanos() - sampleStartNanos >= QUEUEING_DELAY_NANOS;
   }
 
   boolean permitsStatement() {
@@ -43,9 +52,11 @@ final class AgentLoad {
       sampling = true;
       sampleStartNanos = Environment.getNanos();
     }
+    stalls.recordRequest();
     return reply.whenComplete(
         (_, _) -> {
           pendingCount--;
+          stalls.recordReply();
           replyListener.run();
           if (isSample) {
             finishSample();

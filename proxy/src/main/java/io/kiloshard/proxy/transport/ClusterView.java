@@ -9,6 +9,7 @@ import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -49,6 +50,7 @@ public final class ClusterView {
   final ClusterClock clock;
   final int proxyLoopCount;
   final int outageWaitPercent;
+  public final ClientPools clientPools = new ClientPools();
   final LongAdder pageFallbackCount = new LongAdder();
   private final Map<CutReason, LongAdder> cutCounts = new ConcurrentHashMap<>();
 
@@ -59,6 +61,7 @@ public final class ClusterView {
 
   private volatile RoutingIndex routing;
   private volatile Catalogs catalogs;
+  private volatile Set<String> slowAgentNames = Set.of();
   private volatile Restart restart = new Restart(List.of(), 0);
 
   public ClusterView(ClusterClock clock, ClusterConfig config) {
@@ -167,6 +170,14 @@ public final class ClusterView {
                           earlier -> earlier.schemaVersion() >= committed.history().baseVersion())
                       .toList());
     }
+  }
+
+  public void updateSlowMachines(SlowMachines machines) {
+    slowAgentNames = machines.reasonsByAgent().keySet();
+  }
+
+  public Set<String> getSlowAgentNames() {
+    return slowAgentNames;
   }
 
   public void expectRestart(List<Integer> shardIds) {

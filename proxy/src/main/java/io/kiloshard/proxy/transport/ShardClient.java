@@ -55,6 +55,7 @@ public final class ShardClient implements ShardTransport {
 
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final LoadShedder loadShedder;
+  private final SlowShardLimit slowShardLimit;
   private final ReadLimiter pageFallbacks;
   private final ReadLimiter pageProbes;
   private final Map<Integer, ReadLimiter> sharedPagesByBucket = new HashMap<>();
@@ -65,6 +66,7 @@ public final class ShardClient implements ShardTransport {
     this.loop = loop;
     this.view = view;
     this.security = security;
+    slowShardLimit = new SlowShardLimit(view, connections.values());
     pageFallbacks = new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS);
     pageProbes = new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS);
     loadShedder =
@@ -178,8 +180,20 @@ public final class ShardClient implements ShardTransport {
   /** Returns false if the agent of the shard is too busy for another statement. */
   public boolean admitsStatement(int shardId) {
     Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null || loadShedder.admitsRequest(endpoint.getLoad());
+  }
+
+  /** Returns false if the shard is slow, and has its share of the pool of {@code session}. */
+  public boolean admitsPoolRequest(ClientPools.Member session, int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
     return endpoint == null
-        || loadShedder.admitsRequest(endpoint.agents.get(endpoint.agentIndex).getLoad());
+        || slowShardLimit.admitsStatement(session, endpoint.getAgentName(), endpoint.getLoad());
+  }
+
+  public void recordPoolRequest(ClientPools.Member session, int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    session.recordRequest(
+        endpoint != null && slowShardLimit.isSlow(endpoint.getAgentName(), endpoint.getLoad()));
   }
 
   /**
@@ -356,6 +370,14 @@ public final class ShardClient implements ShardTransport {
       return request instanceof ShardRequest.GetTopology || request instanceof ShardRequest.Cancel
           ? reply
           : reply.thenApply(received -> recordReply(usedIndex, received));
+    }
+
+    String getAgentName() {
+      return shard.nodes().get(agentIndex).agentName();
+    }
+
+    AgentLoad getLoad() {
+      return agents.get(agentIndex).getLoad();
     }
 
     /** A promoted standby serves requests before the routing table names it. */

@@ -86,7 +86,7 @@ final class TimestampReader implements AutoCloseable {
             0,
             ReadScope.ofTimestamp(timestamp),
             0,
-            false);
+            false, 0);
     ShardReply reply =
         CompletableFuture.supplyAsync(() -> client.sendRequest(request), group)
             .thenCompose(future -> future)
