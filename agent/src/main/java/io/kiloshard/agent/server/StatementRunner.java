@@ -53,12 +53,12 @@ final class StatementRunner implements Admission.Owner {
   private final IsolationCheck isolationCheck;
   private final TimestampReads timestampReads;
 
-  StatementRunner(ShardResources shard) {
+  StatementRunner(ShardResources shard, TimestampReads timestampReads) {
     this.shard = shard;
     escrow = new ShardEscrow(shard);
     transactions = new TransactionTable(shard, escrow, this::runAdmitted);
     isolationCheck = new IsolationCheck(shard.isolation());
-    timestampReads = new TimestampReads(shard);
+    this.timestampReads = timestampReads;
     entryFence = new EntryFence(shard.runtime().getEpoch());
     batchQueues = new BatchQueues(shard, transactions::executeAlone);
   }
