@@ -166,7 +166,7 @@ final class EntrySender {
             null,
             destination.generation(),
             /* isMultiRound= */ false,
- /* deadlineTime= */ 0);
+            /* deadlineTime= */ 0);
     return CompletableFuture.completedFuture(shardId)
         .thenCompose(
             id ->

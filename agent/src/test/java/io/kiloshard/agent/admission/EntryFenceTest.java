@@ -49,6 +49,7 @@ class EntryFenceTest extends AgentFixture {
             0,
             null,
             generation,
-            false, 0));
+            false,
+            0));
   }
 }

@@ -19,7 +19,6 @@ import java.util.Properties;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -53,7 +52,9 @@ class SlowShardTest {
         connection,
         "CREATE TABLE orders (buyer int, id bigint, merchant int NOT NULL, PRIMARY KEY (buyer, id)) WITH (shard_key = 'buyer')",
         "CREATE INDEX ON orders (merchant, id)",
-        "INSERT INTO orders SELECT n, n, n % " + MERCHANT_COUNT + " FROM generate_series(1, 400) n");
+        "INSERT INTO orders SELECT n, n, n % "
+            + MERCHANT_COUNT
+            + " FROM generate_series(1, 400) n");
     List<List<String>> buyers = cluster.queryShards("SELECT min(buyer) FROM public.orders");
     healthyBuyer = Long.parseLong(buyers.get(0).getFirst());
     slowBuyer = Long.parseLong(buyers.get(1).getFirst());
@@ -132,8 +133,10 @@ class SlowShardTest {
     setSlow(false);
     try (Connection writer = cluster.openConnection()) {
       String insert = "INSERT INTO orders VALUES (" + slowBuyer + ", %d, -1)";
-      Sql.executeSql(writer, insert.formatted(-1), "SET statement_timeout = '10s'", insert.formatted(-2));
-      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM orders WHERE merchant = -1")).isEqualTo(2);
+      Sql.executeSql(
+          writer, insert.formatted(-1), "SET statement_timeout = '10s'", insert.formatted(-2));
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM orders WHERE merchant = -1"))
+          .isEqualTo(2);
       Sql.executeSql(writer, "SET statement_timeout = '500ms'");
       // The paused proxy sends no cancellation, so only the request's deadline stops the write.
       cluster.pauseNode(slowAgent);
@@ -150,7 +153,8 @@ class SlowShardTest {
       }
       write.get();
     }
-    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM orders WHERE merchant = -1")).isEqualTo(2);
+    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM orders WHERE merchant = -1"))
+        .isEqualTo(2);
   }
 
   private void setSlow(boolean isSlow) {
@@ -159,7 +163,8 @@ class SlowShardTest {
         SlowMachines.class,
         _ ->
             isSlow
-                ? new SlowMachines(Map.of(slowAgent, new SlowMachines.Reason(Slowness.PAUSED, 0.5, 0)))
+                ? new SlowMachines(
+                    Map.of(slowAgent, new SlowMachines.Reason(Slowness.PAUSED, 0.5, 0)))
                 : SlowMachines.NONE);
   }
 
@@ -185,7 +190,8 @@ class SlowShardTest {
 
   private long readNewestId(int merchant) throws SQLException {
     return Sql.queryLong(
-        connection, "SELECT id FROM orders WHERE merchant = " + merchant + " ORDER BY id DESC LIMIT 1");
+        connection,
+        "SELECT id FROM orders WHERE merchant = " + merchant + " ORDER BY id DESC LIMIT 1");
   }
 
   private static String readBuyer(Connection member, long buyer) {

@@ -86,7 +86,8 @@ final class TimestampReader implements AutoCloseable {
             0,
             ReadScope.ofTimestamp(timestamp),
             0,
-            false, 0);
+            false,
+            0);
     ShardReply reply =
         CompletableFuture.supplyAsync(() -> client.sendRequest(request), group)
             .thenCompose(future -> future)
