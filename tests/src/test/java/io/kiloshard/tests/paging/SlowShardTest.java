@@ -102,6 +102,8 @@ class SlowShardTest {
     waitForPlacement(isSlow);
     var properties = new Properties();
     properties.setProperty("ApplicationName", "pool-" + isSlow);
+    // The driver otherwise sets the name only after its login.
+    properties.setProperty("assumeMinServerVersion", "15");
     var pool = new ArrayList<Connection>();
     while (pool.size() < POOL_SIZE) {
       pool.add(cluster.openConnection(0, properties));
