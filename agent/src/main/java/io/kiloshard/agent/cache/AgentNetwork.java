@@ -3,7 +3,7 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.routing.ListingPlacement;
+import io.kiloshard.core.health.ListingPlacement;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
@@ -60,13 +60,13 @@ public final class AgentNetwork implements SubscriberNetwork {
             Buckets.hashInteger(partitionHash), PartitionHashes.getEntryBucket(partitionHash))
         .map(
             bucket ->
-                ListingPlacement.findCachingBucket(routing, agent.getSlowAgentNames(), bucket))
+                ListingPlacement.findCachingBucket(routing, agent.getSlowMachines(), bucket))
         .anyMatch(bucket -> agent.findShard(routing.owners()[bucket]) != null);
   }
 
   @Override
   public boolean isHandingOver() {
-    return agent.getSlowAgentNames().contains(agent.getName());
+    return ListingPlacement.isHandingOver(agent.getSlowMachines(), agent.getName());
   }
 
   @Override

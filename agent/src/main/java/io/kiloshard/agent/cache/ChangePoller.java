@@ -74,7 +74,7 @@ final class ChangePoller {
     if (witnesses.getTermId() != WitnessTerm.INITIAL_ID) {
       beginTerm();
     }
-    sendPoll(List.of());
+    sendPoll(Set.of());
     return end;
   }
 
@@ -115,7 +115,7 @@ final class ChangePoller {
     unconfirmedWatches.add(partitionHash);
   }
 
-  private void sendPoll(List<Long> uncachedHashes) {
+  private void sendPoll(Set<Long> uncachedHashes) {
     long sendNanos = loop.ticker().nanoTime();
     if (subscriber.isIdle(sendNanos)) {
       stop();
@@ -124,14 +124,14 @@ final class ChangePoller {
     unconfirmedWatches.subList(0, polledWatchCount).clear();
     polledWatchCount = unconfirmedWatches.size();
     connection
-        .pollChanges(subscriber.createPoll(uncachedHashes, sendNanos))
+        .pollChanges(subscriber.createPoll(List.copyOf(uncachedHashes), sendNanos))
         .thenAccept(
             batch -> {
               boolean hasNewLease = replaceLeases(batch.leases(), sendNanos);
               boolean isResumed = updateSuspension(batch);
               replacePendingWrites(batch.pendingWrites());
               // No read may run before the poll, which ends the watches of absent listings.
-              sendPoll(applyChanges(batch.changes()));
+              sendPoll(applyChanges(batch.changes(), uncachedHashes));
               subscriber.recordBatch(hasNewLease, isResumed);
             })
         .whenComplete(
@@ -182,8 +182,13 @@ final class ChangePoller {
     ended.values().forEach(PendingWrites.Entry::remove);
   }
 
-  /** Returns the hashes of the changed partitions that are not cached. */
-  private List<Long> applyChanges(List<ChangeBatch.Change> changes) {
+  /**
+   * Returns the hashes of the changed partitions that are not cached.
+   *
+   * @param unwatchedHashes those whose watches the batch's poll has ended. Later writes may be
+   *     missing, so their rows can be older than those of a listing that was created since
+   */
+  private Set<Long> applyChanges(List<ChangeBatch.Change> changes, Set<Long> unwatchedHashes) {
     var changedHashes = new LinkedHashSet<Long>();
     for (ChangeBatch.Change change : changes) {
       switch (change) {
@@ -197,7 +202,7 @@ final class ChangePoller {
           cache.recordWrite(
               buckets,
               partitionHash,
-              isOrdered(shardId, buckets) ? row : null,
+              isOrdered(shardId, buckets) && !unwatchedHashes.contains(partitionHash) ? row : null,
               ReadScope.computeEventNanos(commitAgeNanos, loop.ticker().nanoTime()));
           // While a former caching agent watches too, the present one gets no rows.
           if (row == null && !network.receivesPages(partitionHash)) {
@@ -215,7 +220,7 @@ final class ChangePoller {
     }
     // A stall's backlog counts once, because no page could read the listing meanwhile.
     changedHashes.removeIf(hash -> !cache.evictUnreadListings(hash));
-    return List.copyOf(changedHashes);
+    return changedHashes;
   }
 
   private void applyLag(ChangeBatch.IndexLag change) {

@@ -187,6 +187,7 @@ public final class ChangePublisher {
     pendingWrites.forEach(
         (entry, shard) -> {
           if (PendingWrites.mayAffect(entry.write, tableSlot, partitionHash)) {
+            subscription.addLateWrite(entry.write);
             shard.delayReplies(entry.write.buckets(), subscription.requestBatch());
           }
         });

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.cache;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.core.shard.WrittenRow;
@@ -53,6 +55,7 @@ final class Subscription {
   private final ChangePublisher publisher;
   private final Runnable disconnector;
   private final BitSet watchedTableSlots = new BitSet();
+  private final Set<ChangeBatch.PendingWrite> lateWrites = new LinkedHashSet<>();
   private List<ChangeBatch.Change> queue = new ArrayList<>();
   private int queuedBytes;
   private @Nullable Delivery unsentDelivery;
@@ -90,6 +93,16 @@ final class Subscription {
 
   boolean watchesTable(int tableSlot) {
     return tableSlot == Invalidations.ALL_TABLES || watchedTableSlots.get(tableSlot);
+  }
+
+  /**
+   * Makes the next batch list {@code write}, even if it has ended by then. It was pending before the
+   * subscriber's watch, so its commit does not wait for that batch.
+   */
+  void addLateWrite(ChangeBatch.PendingWrite write) {
+    if (write.spansShards()) {
+      lateWrites.add(write);
+    }
   }
 
   /** Completes once {@code change} is delivered. */
@@ -249,11 +262,15 @@ final class Subscription {
   }
 
   private void sendBatch(PendingPoll poll) {
+    List<ChangeBatch.PendingWrite> pendingWrites = publisher.listPendingWrites(this);
+    pendingWrites.forEach(lateWrites::remove);
+    boolean listsEndedWrite = pendingWrites.addAll(lateWrites);
+    lateWrites.clear();
     var batch =
         new ChangeBatch(
             queue,
             publisher.grantLeases(),
-            publisher.listPendingWrites(this),
+            pendingWrites,
             term.id(),
             leaseState == LeaseState.REVOKED);
     leaseState = LeaseState.GRANTED;
@@ -265,6 +282,9 @@ final class Subscription {
     unsentDelivery = null;
     pendingPoll = null;
     leaseExpiryNanos = poll.receivedNanos() + LEASE_TIMEOUT_NANOS;
+    if (listsEndedWrite) {
+      requestBatch();
+    }
     poll.replySink().accept(batch);
     scheduleRevocation();
   }

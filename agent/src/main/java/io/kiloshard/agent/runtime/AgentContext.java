@@ -61,7 +61,7 @@ public final class AgentContext {
   private final Map<Integer, ShardRuntime> activeShards = new ConcurrentHashMap<>();
   private final List<Runnable> routingListeners = new ArrayList<>();
   private volatile RoutingTable routingTable;
-  private volatile Set<String> slowAgentNames = Set.of();
+  private volatile SlowMachines slowMachines = SlowMachines.NONE;
   private volatile RefusalHook refusalHook = (_, _) -> {};
 
   public AgentContext(
@@ -140,11 +140,11 @@ public final class AgentContext {
   }
 
   public void updateSlowMachines(SlowMachines machines) {
-    slowAgentNames = machines.reasonsByAgent().keySet();
+    slowMachines = machines;
   }
 
-  public Set<String> getSlowAgentNames() {
-    return slowAgentNames;
+  public SlowMachines getSlowMachines() {
+    return slowMachines;
   }
 
   public MeterRegistry getMeterRegistry() {

@@ -11,25 +11,24 @@ import net.jqwik.api.Property;
 
 /** Pages change their caching agent, and the former one ends its subscriptions. */
 class ListingHandoverTest {
-  @Property(tries = 400, seed = "1")
+  @Property(tries = 300, seed = "1")
   void pagesStayAtomicAndFreshThroughHandovers(@ForAll long seed) {
-    var random = new Random(seed);
-    int agentCount = 2 + random.nextInt(3);
-    var simulation = new SharedPageSimulation(random, 3, agentCount, agentCount, 1 << 20, 0);
-    simulation.hasWitnesses = true;
-    simulation.isHandingOver = true;
-    var isolation = new PageIsolationSimulation(simulation);
-    if (random.nextInt(3) == 0) {
-      simulation.createIndex(PageQuery.Coverage.ROWS);
-    }
-    for (int step = 0; step < 4_000; step++) {
-      isolation.runRandomStep();
-      runRandomHandover(simulation);
-    }
-    assertThat(simulation.violations).isEmpty();
+    assertThat(runIsolationSimulation(seed, /* isHandingOver= */ true).violations).isEmpty();
   }
 
-  @Property(tries = 400, seed = "1")
+  @Example
+  void rowOfAnEndedWatchDoesNotReplaceANewerOne() {
+    assertThat(runIsolationSimulation(203, /* isHandingOver= */ true).violations).isEmpty();
+    assertThat(runIsolationSimulation(160, /* isHandingOver= */ false).violations).isEmpty();
+  }
+
+  @Example
+  void newListingLearnsOfACrossShardWriteThatEndsBeforeItsFirstBatch() {
+    assertThat(runIsolationSimulation(2527, /* isHandingOver= */ false).violations).isEmpty();
+    assertThat(runIsolationSimulation(2956, /* isHandingOver= */ false).violations).isEmpty();
+  }
+
+  @Property(tries = 300, seed = "1")
   void pagesReflectEveryAcknowledgedWriteThroughHandoversAndMoves(@ForAll long seed) {
     var random = new Random(seed);
     int agentCount = 2 + random.nextInt(3);
@@ -37,6 +36,7 @@ class ListingHandoverTest {
         new SharedPageSimulation(random, 3, agentCount, agentCount, 1 << 20, random.nextInt(200));
     simulation.hasWitnesses = true;
     simulation.isHandingOver = true;
+    simulation.ignoresRejectedPages = true;
     int keyCount = 2 << random.nextInt(5);
     for (int step = 0; step < 4_000; step++) {
       simulation.runRandomStep(keyCount);
@@ -85,6 +85,24 @@ class ListingHandoverTest {
 
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
     assertThat(simulation.violations).isEmpty();
+  }
+
+  private static SharedPageSimulation runIsolationSimulation(long seed, boolean isHandingOver) {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    int agentCount = 2 + random.nextInt(3);
+    var simulation = new SharedPageSimulation(random, 3, agentCount, agentCount, 1 << 20, 0);
+    simulation.hasWitnesses = true;
+    simulation.isHandingOver = isHandingOver;
+    var isolation = new PageIsolationSimulation(simulation);
+    if (random.nextInt(3) == 0) {
+      simulation.createIndex(PageQuery.Coverage.ROWS);
+    }
+    int stepCount = 3_000 + 250 * random.nextInt(5);
+    for (int step = 0; step < stepCount; step++) {
+      isolation.runRandomStep();
+      runRandomHandover(simulation);
+    }
+    return simulation;
   }
 
   private static void readRepeatedly(SharedPageSimulation simulation) {

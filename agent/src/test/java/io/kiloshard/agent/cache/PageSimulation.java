@@ -86,6 +86,10 @@ class PageSimulation implements PageSource {
   /** The pages that a proxy would read again. */
   int rejectedPageCount;
 
+  /** A page whose leases have ended during its read is marked, and every proxy discards it. */
+  boolean ignoresRejectedPages;
+
+
   final Set<Integer> queriedShardIds = new HashSet<>();
   int queryCount;
   int maxQueryLimit;
@@ -422,6 +426,9 @@ class PageSimulation implements PageSource {
             return;
           }
           rejectedPageCount += wholePage.crossShardAgeNanos() == 0 ? 1 : 0;
+          if (ignoresRejectedPages && wholePage.crossShardAgeNanos() == 0) {
+            return;
+          }
           if (!wholePage.queriedShardIds().isEmpty()) {
             // A proxy rejects a page during which lags may have gone unobserved.
             if (wholePage.crossShardAgeNanos()

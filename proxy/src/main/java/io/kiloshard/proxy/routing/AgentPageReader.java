@@ -5,7 +5,7 @@ import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.routing.ListingPlacement;
+import io.kiloshard.core.health.ListingPlacement;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ReadScope;
@@ -194,7 +194,7 @@ public final class AgentPageReader {
     long partitionHash = Objects.requireNonNull(call.findPartitionHash());
     return ListingPlacement.findCachingBucket(
         view.getRoutingTable(),
-        view.getSlowAgentNames(),
+        view.getSlowMachines(),
         call.indexLookup() != null
             ? PartitionHashes.getEntryBucket(partitionHash)
             : Buckets.hashInteger(partitionHash));

@@ -61,7 +61,7 @@ public final class ClusterView {
 
   private volatile RoutingIndex routing;
   private volatile Catalogs catalogs;
-  private volatile Set<String> slowAgentNames = Set.of();
+  private volatile SlowMachines slowMachines = SlowMachines.NONE;
   private volatile Restart restart = new Restart(List.of(), 0);
 
   public ClusterView(ClusterClock clock, ClusterConfig config) {
@@ -173,11 +173,11 @@ public final class ClusterView {
   }
 
   public void updateSlowMachines(SlowMachines machines) {
-    slowAgentNames = machines.reasonsByAgent().keySet();
+    slowMachines = machines;
   }
 
-  public Set<String> getSlowAgentNames() {
-    return slowAgentNames;
+  public SlowMachines getSlowMachines() {
+    return slowMachines;
   }
 
   public void expectRestart(List<Integer> shardIds) {

@@ -26,12 +26,12 @@ final class SlowShardLimit {
   }
 
   boolean isSlow(String agentName, AgentLoad load) {
-    return load.stalls.hasRecentStall() || view.getSlowAgentNames().contains(agentName);
+    return load.stalls.hasRecentStall() || view.getSlowMachines().reasonsByAgent().containsKey(agentName);
   }
 
   boolean admitsStatement(ClientPools.Member session, String agentName, AgentLoad load) {
     boolean isRejected =
-        view.getSlowAgentNames().contains(agentName)
+        view.getSlowMachines().reasonsByAgent().containsKey(agentName)
             ? !session.permitsSlowWait(MIN_WAITER_COUNT) && load.isDelayingRequests()
             : load.stalls.hasRecentStall()
                 && load.stalls.isStalled()

@@ -166,7 +166,7 @@ class SlowShardTest {
         _ ->
             isSlow
                 ? new SlowMachines(
-                    Map.of(slowAgent, new SlowMachines.Reason(Slowness.PAUSED, 0.5, 0)))
+                    Map.of(slowAgent, new SlowMachines.Reason(Slowness.PAUSED, 0.9, 0)))
                 : SlowMachines.NONE);
   }
 
