@@ -17,6 +17,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.SnapshotErrors;
 import io.kiloshard.proxy.frontend.ScatteredStatement;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Show nodes, shards, slow machines, bucket moves, and old and unresolved transactions.")
+        "Show nodes, shards, slow machines, bucket moves, hot rows, and old and unresolved transactions.")
 final class StatusCommand implements Callable<Integer> {
   private static final ClusterStatus UNKNOWN_STATUS =
       new ClusterStatus(
@@ -48,6 +50,7 @@ final class StatusCommand implements Callable<Integer> {
           MovePlan.EMPTY,
           List.of(),
           Map.of(),
+          List.of(),
           List.of(),
           List.of(),
           List.of());
@@ -86,6 +89,8 @@ final class StatusCommand implements Callable<Integer> {
                     Set.of(Role.AGENT, Role.PROXY),
                     ClockStatus.METHOD,
                     ClockStatus.class));
+    CompletableFuture<Map<String, String>> snapshotErrors =
+        CompletableFuture.supplyAsync(() -> fetchSnapshotErrors(cluster.getConfig()));
     ClusterStatus status = fetchStatus(cluster.getConfig());
     BackupState backup =
         status.shards().isEmpty() ? BackupState.NONE : fetchBackupState(cluster.getConfig());
@@ -96,6 +101,7 @@ final class StatusCommand implements Callable<Integer> {
           .putPOJO("urls", urls)
           .putPOJO("nodes", nodes.join())
           .putPOJO("clocks", clocks.join())
+          .putPOJO("snapshot_errors", snapshotErrors.join())
           .putPOJO("witness_waits", witnessWaits.join())
           .putPOJO("scattered_statements", scattered.join());
       options
@@ -107,6 +113,15 @@ final class StatusCommand implements Callable<Integer> {
       witnessWaits.join().forEach(wait -> options.getOutput().println(wait.formatMessage()));
       ScatterReport.printStatements(options.getOutput(), scattered.join());
       printMissingClocks(clocks.join());
+      snapshotErrors
+          .join()
+          .forEach(
+              (shard, error) ->
+                  options
+                      .getOutput()
+                      .printf(
+                          "%s cannot construct snapshots, so its reads use cuts: %s%n",
+                          shard, error));
       printBackupState(backup);
       urls.forEach(options.getOutput()::println);
     }
@@ -128,6 +143,14 @@ final class StatusCommand implements Callable<Integer> {
     try (var controller = new ControllerClient(config, Duration.ZERO)) {
       return controller.call(BackupService.STATE_METHOD, new Empty(), BackupState.class);
     }
+  }
+
+  private static Map<String, String> fetchSnapshotErrors(ClusterConfig config) {
+    var errorsByShardName = new TreeMap<String, String>();
+    NodeCalls.collectReplies(
+            config, Set.of(Role.AGENT), SnapshotErrors.METHOD, SnapshotErrors.class)
+        .forEach(reply -> errorsByShardName.putAll(reply.errorsByShardName()));
+    return errorsByShardName;
   }
 
   private void printMissingClocks(List<ClockStatus> clocks) {
@@ -264,6 +287,7 @@ final class StatusCommand implements Callable<Integer> {
                 transaction.state(),
                 transaction.blockedBy().isEmpty() ? "-" : String.join(",", transaction.blockedBy()),
                 transaction.query()));
+    printHotRows(output, status.hotRows());
     if (!status.shards().isEmpty()) {
       output.printf(
           "Routing version %d%s; %d buckets to move%s; %d unresolved transactions%n",
@@ -273,5 +297,20 @@ final class StatusCommand implements Callable<Integer> {
           status.plan().paused() ? " (paused)" : "",
           status.unresolvedTransactions().size());
     }
+  }
+
+  private static void printHotRows(PrintWriter output, List<ClusterStatus.HotRow> rows) {
+    TextTable.printTable(
+        output,
+        List.of("HOT ROW", "TABLE", "SHARD", "WAITS/S", "WAITERS", "ESCROW WOULD HELP"),
+        rows,
+        row ->
+            List.of(
+                row.key(),
+                row.table(),
+                row.shard(),
+                Math.round(row.waitsPerSecond()),
+                "%.1f".formatted(row.meanWaiterCount()),
+                row.escrowCandidates().isEmpty() ? "-" : String.join(",", row.escrowCandidates())));
   }
 }

@@ -8,6 +8,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Result;
@@ -49,7 +50,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public ScatterGateway asOneRead() {
-    return Round.UNVALIDATED_KEY.equals(getReadKey())
+    return getReadKey() != null && !(getReadKey() instanceof CommitWatch)
         ? this
         : new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
   }
@@ -123,6 +124,20 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public int findOwner(int bucket) {
     return getRouting().getOwner(bucket);
+  }
+
+  @Override
+  public int countAgents() {
+    return (int)
+        getClient().getView().getRoutingTable().shards().stream()
+            .map(shard -> shard.getPrimaryNode().agentName())
+            .distinct()
+            .count();
+  }
+
+  @Override
+  public ExchangeLimits getExchangeLimits() {
+    return getClient().getView().getExchangeLimits();
   }
 
   @Override
@@ -253,8 +268,17 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public void restrictToPartition(long partitionHash) {
-    getSession().getStatement().reads.readSet.restrictToPartition(getReadKey(), partitionHash);
+  public ScatterGateway restrictToPartition(long partitionHash) {
+    if (getReadKey() instanceof CommitWatch) {
+      return this;
+    }
+    var gateway = (RoutingGateway) asOneRead();
+    getSession()
+        .getStatement()
+        .reads
+        .readSet
+        .restrictToPartition(gateway.getReadKey(), partitionHash);
+    return gateway;
   }
 
   @Override
@@ -327,6 +351,14 @@ abstract class RoutingGateway implements ShardGateway {
   public boolean canSpeculate() {
     StatementState statement = getSession().getStatement();
     return statement.reads.isUnused() && !statement.readsAtTimestamp();
+  }
+
+  @Override
+  public void expectLaterQueries() {
+    TimestampRead timestampRead = getSession().getStatement().timestampRead;
+    if (timestampRead != null) {
+      timestampRead.expectLaterQueries();
+    }
   }
 
   @Override

@@ -71,8 +71,8 @@ final class ActivationQueries {
     if (sql.startsWith("SELECT DISTINCT n.nspname, c.relname")) {
       return Workload.TABLES.stream().map(table -> List.of(table.schema(), table.name())).toList();
     }
-    // No function exists, and a prepared transaction without footprints may have written any row.
-    if (sql.contains("pg_catalog.pg_proc") || sql.startsWith("WITH locks AS")) {
+    // No function exists.
+    if (sql.contains("pg_catalog.pg_proc")) {
       return List.of();
     }
     return List.of(answerSelfTest(sql));
@@ -86,6 +86,10 @@ final class ActivationQueries {
     }
     if (sql.contains("pg_current_snapshot()")) {
       return List.of(snapshot.toString(), "1", "t");
+    }
+    if (sql.contains("'max_prepared_transactions'")) {
+      // So few IDs make late reads need the saved bases, and make some files overflow.
+      return List.of("24");
     }
     if (sql.equals("SELECT pg_current_xact_id()")) {
       return List.of("3");

@@ -58,6 +58,7 @@ public final class ExchangeExecution {
   /** The agents keep the result's rows until it has ended, has failed or is closed. */
   public static CompletableFuture<Result> execute(
       ExchangeNode node, ExchangeLimits limits, ShardGateway gateway, Parameters parameters) {
+    gateway.expectLaterQueries();
     var execution = new ExchangeExecution(node, limits, gateway, parameters);
     return execution.releaseAtEnd(Futures.callSafely(execution::runNextStage));
   }
@@ -65,11 +66,12 @@ public final class ExchangeExecution {
   private CompletableFuture<Result> runNextStage() {
     int stageIndex = outputs.size();
     ExchangeStage stage = node.stages().get(stageIndex);
-    var output = new StageOutput(stage);
+    var output = new StageOutput();
     var runner =
         new StageRunner(
             gateway,
             limits,
+            node.stages(),
             List.copyOf(outputs),
             output,
             selectFormats(stage),
