@@ -14,7 +14,7 @@ public final class ListingPlacement {
    * An agent that runs for more of the time finishes its pages between revocations, and a handover
    * would cost more than it gains.
    */
-  private static final double MIN_LOST_TIME_SHARE = 2.0 / 3;
+  private static final double MIN_LOST_TIME_SHARE = 0.75;
 
   private ListingPlacement() {}
 
