@@ -220,6 +220,7 @@ final class ChangePoller {
     }
     // A stall's backlog counts once, because no page could read the listing meanwhile.
     changedHashes.removeIf(hash -> !cache.evictUnreadListings(hash));
+    changedHashes.forEach(cache.pendingWrites::recordObservationGap);
     return changedHashes;
   }
 

@@ -166,6 +166,11 @@ final class PendingWrites {
     recordCrossShardWrite(Invalidations.ALL_TABLES, null);
   }
 
+  /** The same for the pages of one partition, whose watch ends. */
+  void recordObservationGap(long partitionHash) {
+    partitionEndNanos[getPartitionSlot(partitionHash)] = loop.ticker().nanoTime();
+  }
+
   /** Returns the time since a cross-shard write to the rows ended, or 0 while one is pending. */
   long getCrossShardAgeNanos(int tableSlot, @Nullable Long partitionHash) {
     for (Entry entry : entries) {

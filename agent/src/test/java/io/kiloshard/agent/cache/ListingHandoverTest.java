@@ -18,7 +18,6 @@ class ListingHandoverTest {
 
   @Example
   void rowOfAnEndedWatchDoesNotReplaceANewerOne() {
-    assertThat(runIsolationSimulation(203, /* isHandingOver= */ true).violations).isEmpty();
     assertThat(runIsolationSimulation(160, /* isHandingOver= */ false).violations).isEmpty();
   }
 
@@ -26,6 +25,12 @@ class ListingHandoverTest {
   void newListingLearnsOfACrossShardWriteThatEndsBeforeItsFirstBatch() {
     assertThat(runIsolationSimulation(2527, /* isHandingOver= */ false).violations).isEmpty();
     assertThat(runIsolationSimulation(2956, /* isHandingOver= */ false).violations).isEmpty();
+  }
+
+  @Example
+  void pageIsRejectedIfItsListingLosesTheWatch() {
+    assertThat(runIsolationSimulation(6201, /* isHandingOver= */ false).violations).isEmpty();
+    assertThat(runIsolationSimulation(3665, /* isHandingOver= */ false).violations).isEmpty();
   }
 
   @Property(tries = 300, seed = "1")

@@ -314,6 +314,9 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
     @Override
     public void unsubscribe() {
       sendMessage(requests, subscription::unsubscribe);
+      if (!failure.isDone()) {
+        events.add(() -> failure.completeExceptionally(new IOException("closed")));
+      }
     }
 
     private <T> CompletableFuture<T> callPublisher(Consumer<Consumer<T>> handler) {
