@@ -117,6 +117,14 @@ public final class ShardIsolation {
                 .noneMatch(fence -> fence.isDecided() && fence.getTimestamp() <= timestamp);
   }
 
+  /** Tests whether the state at {@code timestamp} is known to equal that at {@code other}. */
+  public boolean hasSameState(long timestamp, long other) {
+    long high = Math.max(timestamp, other);
+    clock.observeTimestamp(high);
+    return fences.stream().allMatch(fence -> fence.isDecided() || fence.getTimestamp() > high)
+        && !timestampHistory.mayHaveChangeBetween(Math.min(timestamp, other), high);
+  }
+
   /** Whether a statement with {@code footprint} would have to wait in {@link #passFences}. */
   public boolean hasFence(Footprint footprint) {
     for (Fence fence : fences) {

@@ -163,6 +163,13 @@ public final class TimestampHistory {
                         .toArray()));
   }
 
+  boolean mayHaveChangeBetween(long lowTimestamp, long highTimestamp) {
+    return lowTimestamp < forgottenTimestamp
+        || hasMoveAfter(lowTimestamp)
+        || listCommitsAfter(lowTimestamp, Footprint.ALL).stream()
+            .anyMatch(commit -> commit.timestamp <= highTimestamp);
+  }
+
   private List<Commit> listCommitsAfter(long timestamp, Footprint rows) {
     return commits.reversed().stream()
         .takeWhile(commit -> commit.maxTimestamp > timestamp)

@@ -1,5 +1,8 @@
 package io.kiloshard.agent.snapshot;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 import io.kiloshard.agent.isolation.Cut;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
@@ -33,12 +36,18 @@ public final class RetainedSnapshots {
   /** A construction that takes longer is waiting for a commit, and need not delay the next one. */
   private static final long MAX_QUEUE_MILLIS = 2;
 
+  private static final long REUSE_MILLIS = 100;
+  private static final int MAX_REUSABLE_COUNT = 4;
+
   private final ShardRuntime runtime;
   private final ShardIsolation isolation;
   private final ConstructedSnapshots snapshots;
   private final Counter retainedCounter;
   private final Counter refusedCounter;
   private final Map<Long, Entry> entriesByTimestamp = new HashMap<>();
+
+  /** They keep the newest constructions, which further timestamps may share. */
+  private final Deque<Lease> recentLeases = new ArrayDeque<>();
 
   /** The requests that will share the next timestamp that the shard chooses. */
   private final List<CompletableFuture<Long>> timestampWaiters = new ArrayList<>();
@@ -93,9 +102,9 @@ public final class RetainedSnapshots {
     var end = new CompletableFuture<Void>();
     lease.awaitFile().thenRun(() -> end.complete(null));
     lease.release();
-    runtime
-        .getEventLoop()
-        .schedule(() -> end.complete(null), MAX_QUEUE_MILLIS, TimeUnit.MILLISECONDS);
+    if (!end.isDone()) {
+      runtime.getEventLoop().schedule(() -> end.complete(null), MAX_QUEUE_MILLIS, TimeUnit.MILLISECONDS);
+    }
     end.thenRun(
         () -> {
           isConstructingNewest = false;
@@ -103,8 +112,53 @@ public final class RetainedSnapshots {
         });
   }
 
+  /** Timestamps without a commit between them share one construction. */
   private Entry getEntry(long timestamp) {
-    return entriesByTimestamp.computeIfAbsent(timestamp, Entry::new);
+    Entry entry = entriesByTimestamp.get(timestamp);
+    if (entry != null) {
+      return entry;
+    }
+    snapshots.recordRead();
+    boolean isAvailable = snapshots.canConstruct() && timestamp >= snapshots.findClockHorizon(timestamp);
+    Entry equal = isAvailable ? findEqualEntry(timestamp) : null;
+    if (equal != null) {
+      entry = equal;
+    } else {
+      entry = new Entry(timestamp, isAvailable);
+      keepForReuse(entry);
+    }
+    entry.timestamps.add(timestamp);
+    entriesByTimestamp.put(timestamp, entry);
+    return entry;
+  }
+
+  private @Nullable Entry findEqualEntry(long timestamp) {
+    for (Lease recent : recentLeases.reversed()) {
+      Entry entry = recent.entry;
+      boolean hasFailed = entry.snapshot.isDone() && entry.snapshot.join().isEmpty();
+      if (!hasFailed && entry.unresolvedWrites.isEmpty() && isolation.hasSameState(timestamp, entry.timestamp)) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private void keepForReuse(Entry entry) {
+    var lease = new Lease(entry);
+    recentLeases.add(lease);
+    if (recentLeases.size() > MAX_REUSABLE_COUNT) {
+      recentLeases.removeFirst().release();
+    }
+    runtime
+        .getEventLoop()
+        .schedule(
+            () -> {
+              if (recentLeases.remove(lease)) {
+                lease.release();
+              }
+            },
+            REUSE_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   private CompletableFuture<ShardReply> attachEntry(Cut cut, long timestamp, boolean needsFile) {
@@ -127,15 +181,18 @@ public final class RetainedSnapshots {
 
   private final class Entry {
     final long timestamp;
+
+    /** All that have the same state as {@code timestamp}. */
+    final List<Long> timestamps = new ArrayList<>(1);
+
     final List<WriteSet> unresolvedWrites = new ArrayList<>(0);
     final CompletableFuture<Optional<Snapshot>> snapshot;
     int leaseCount;
 
-    Entry(long timestamp) {
+    Entry(long timestamp, boolean isAvailable) {
       this.timestamp = timestamp;
-      snapshots.recordRead();
       snapshot =
-          snapshots.canConstruct() && timestamp >= snapshots.findClockHorizon(timestamp)
+          isAvailable
               ? snapshots.constructSnapshot(
                   timestamp,
                   Footprint.ALL,
@@ -193,7 +250,7 @@ public final class RetainedSnapshots {
     @Override
     public void release() {
       if (--entry.leaseCount == 0) {
-        entriesByTimestamp.remove(entry.timestamp);
+        entry.timestamps.forEach(entriesByTimestamp::remove);
         entry.snapshot.thenAccept(snapshot -> snapshot.ifPresent(Snapshot::release));
       }
     }
