@@ -1,5 +1,7 @@
 package io.kiloshard.agent.isolation;
 
+import java.util.function.Consumer;
+
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -42,7 +44,7 @@ public final class TimestampHistory {
   private final long[] activationTimestampsByBucket = new long[Buckets.COUNT];
   private BucketSet ownedBuckets = BucketSet.EMPTY;
   private long lastMoveTimestamp;
-  private Runnable commitListener = () -> {};
+  private Consumer<WriteSet> commitListener = _ -> {};
 
   TimestampHistory(ShardClock clock) {
     this.clock = clock;
@@ -50,7 +52,7 @@ public final class TimestampHistory {
   }
 
   /** Sets what runs after the end of each commit. */
-  public void setCommitListener(Runnable listener) {
+  public void setCommitListener(Consumer<WriteSet> listener) {
     commitListener = listener;
   }
 
@@ -114,7 +116,7 @@ public final class TimestampHistory {
     return () -> {
       unfinishedCommits.remove(commit);
       commit.end.complete(null);
-      commitListener.run();
+      commitListener.accept(writes);
     };
   }
 

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.snapshot;
 
+import io.kiloshard.agent.isolation.WriteSet;
+
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
@@ -29,17 +31,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Constructs the snapshots of a shard's reads at a timestamp. While there are such reads, it keeps
- * one {@link SnapshotHolder} that is one to two intervals old. Confined to the event loop.
+ * one {@link SnapshotHolder} that is one to two times as old as the {@link HistoryLength}. Confined to the event loop.
  */
 public final class ConstructedSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(ConstructedSnapshots.class);
 
-  private static final long HOLDER_INTERVAL_MILLIS = 250;
-
-  /** A statement that arrives too late is repeated, whereas a transaction fails. */
-  private static final long EXTENDED_HOLDER_INTERVAL_MILLIS = 750;
-
-  private static final long EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int CURRENT_HOLDER_COUNT = 2;
   private static final int MAX_HOLDER_COUNT = 4;
@@ -104,6 +100,7 @@ public final class ConstructedSnapshots {
 
   private final List<SnapshotHolder> retiredHolders = new ArrayList<>();
   private final BitSet usedFileIndexes = new BitSet();
+  private final HistoryLength historyLength = new HistoryLength();
 
   /** With this many, long reads keep the current holders from being replaced. */
   private final int maxHolderCount;
@@ -118,7 +115,6 @@ public final class ConstructedSnapshots {
 
   private boolean isRotating;
   private long lastReadNanos;
-  private long extensionEndNanos = Environment.getNanos();
   private long commitCount;
 
   public ConstructedSnapshots(ShardRuntime runtime, BackendPool pool, ShardIsolation isolation) {
@@ -188,7 +184,7 @@ public final class ConstructedSnapshots {
 
   /** Prepares for timestamps that arrive late, for the next second. */
   void extendHistory() {
-    extensionEndNanos = Environment.getNanos() + EXTENSION_NANOS;
+    historyLength.renewLease();
     recordRead();
   }
 
@@ -211,6 +207,7 @@ public final class ConstructedSnapshots {
    */
   public CompletableFuture<Optional<Snapshot>> constructSnapshot(
       long timestamp, Footprint rows, CompletableFuture<?> earlierCommits) {
+    historyLength.recordReadAge(isolation.getClock().getLastTimestamp() - timestamp);
     if (holders.isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -264,54 +261,61 @@ public final class ConstructedSnapshots {
     return failure == null;
   }
 
-  private void recordCommit() {
-    if (++commitCount > maxXidCount / XID_COUNT_DIVISOR && isExtended()) {
+  private void recordCommit(WriteSet writes) {
+    if (holders.isEmpty()) {
+      return;
+    }
+    if (historyLength.isLeased()) {
+      saveBaseIfDue();
+    } else if (historyLength.recordCommit(writes) && !isIdle()) {
+      replaceOldestHolder();
+    }
+  }
+
+  private void saveBaseIfDue() {
+    if (++commitCount > maxXidCount / XID_COUNT_DIVISOR) {
       commitCount = 0;
       LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
       holders.forEach(holder -> holder.saveBase(hasCommitsUpTo));
     }
   }
 
-  private boolean isExtended() {
-    return Environment.getNanos() - extensionEndNanos < 0;
+  private boolean isIdle() {
+    return !runtime.isOpen() || Environment.getNanos() - lastReadNanos >= IDLE_TIMEOUT_NANOS;
   }
 
   private void rotateHolders() {
-    Layout known = layout;
-    isRotating =
-        known != null
-            && runtime.isOpen()
-            && Environment.getNanos() - lastReadNanos < IDLE_TIMEOUT_NANOS;
-    if (known == null || !isRotating) {
+    List.copyOf(holders).forEach(holder -> checkHolder(holder, holder.findFailure()));
+    boolean isIdle = isIdle();
+    if (isIdle) {
       // A holder with a reader stays open anyway, and may be the only one that the limit allows.
       holders.removeIf(holder -> holder.readerCount == 0 && retiredHolders.add(holder));
-      closeRetiredHolders();
-      isRotating = !holders.isEmpty() && runtime.isOpen();
-      if (isRotating) {
-        scheduleRotation();
-      }
-      return;
-    }
-    List.copyOf(holders).forEach(holder -> checkHolder(holder, holder.findFailure()));
-    if (holders.size() == CURRENT_HOLDER_COUNT
-        && holders.getLast().isOpen()
-        && (holders.getFirst().readerCount == 0 || countHolders() < maxHolderCount)) {
-      retiredHolders.add(holders.removeFirst());
     }
     closeRetiredHolders();
-    if (holders.size() < CURRENT_HOLDER_COUNT && countHolders() < maxHolderCount) {
-      holders.add(new SnapshotHolder(pool, isolation.getClock(), known));
+    if (!isIdle) {
+      replaceOldestHolder();
     }
-    scheduleRotation();
+    isRotating = !isIdle || !holders.isEmpty() && runtime.isOpen();
+    if (isRotating) {
+      runtime
+          .getEventLoop()
+          .schedule(this::rotateHolders, HistoryLength.DEFAULT_NANOS, TimeUnit.NANOSECONDS);
+    }
   }
 
-  private void scheduleRotation() {
-    runtime
-        .getEventLoop()
-        .schedule(
-            this::rotateHolders,
-            isExtended() ? EXTENDED_HOLDER_INTERVAL_MILLIS : HOLDER_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+  private void replaceOldestHolder() {
+    if (!holders.isEmpty() && !holders.getLast().isOlderThan(historyLength.getNanos())) {
+      return;
+    }
+    if (holders.size() == CURRENT_HOLDER_COUNT
+        && (holders.getFirst().readerCount == 0 || countHolders() < maxHolderCount)) {
+      retiredHolders.add(holders.removeFirst());
+      closeRetiredHolders();
+    }
+    if (holders.size() < CURRENT_HOLDER_COUNT && countHolders() < maxHolderCount) {
+      holders.add(new SnapshotHolder(pool, isolation.getClock(), Objects.requireNonNull(layout)));
+      historyLength.recordNewHolder();
+    }
   }
 
   private int countHolders() {

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.snapshot;
 
+import io.kiloshard.core.concurrent.Environment;
+
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
@@ -36,6 +38,7 @@ final class SnapshotHolder {
   /** No commit that the holder's first snapshot shows has a higher timestamp. */
   long startTimestamp = Long.MAX_VALUE;
 
+  private final long startNanos = Environment.getNanos();
   private final BackendPool pool;
   private final CompletableFuture<Backend> backend;
   private final CompletableFuture<SnapshotFile> file;
@@ -61,8 +64,9 @@ final class SnapshotHolder {
     lastExchange = file;
   }
 
-  boolean isOpen() {
-    return file.isDone();
+  /** Tests whether the transaction has begun, and was requested {@code ageNanos} ago. */
+  boolean isOlderThan(long ageNanos) {
+    return file.isDone() && Environment.getNanos() - startNanos >= ageNanos;
   }
 
   @Nullable Throwable findFailure() {
