@@ -1,7 +1,5 @@
 package io.kiloshard.agent.isolation;
 
-import java.util.function.Consumer;
-
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -13,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The rows and PostgreSQL transaction IDs of a shard's recent commits, by timestamp. Confined to

@@ -1,10 +1,9 @@
 package io.kiloshard.agent.snapshot;
 
-import io.kiloshard.agent.isolation.WriteSet;
-
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
@@ -31,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Constructs the snapshots of a shard's reads at a timestamp. While there are such reads, it keeps
- * one {@link SnapshotHolder} that is one to two times as old as the {@link HistoryLength}. Confined to the event loop.
+ * one {@link SnapshotHolder} that is one to two times as old as the {@link HistoryLength}. Confined
+ * to the event loop.
  */
 public final class ConstructedSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(ConstructedSnapshots.class);

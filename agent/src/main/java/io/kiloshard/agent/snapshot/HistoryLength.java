@@ -69,7 +69,9 @@ final class HistoryLength {
     if (isLeased()) {
       return LEASED_NANOS;
     }
-    return hasHotKey ? Math.clamp(2 * getMaxReadAgeNanos(), MIN_NANOS, DEFAULT_NANOS) : DEFAULT_NANOS;
+    return hasHotKey
+        ? Math.clamp(2 * getMaxReadAgeNanos(), MIN_NANOS, DEFAULT_NANOS)
+        : DEFAULT_NANOS;
   }
 
   private long getMaxReadAgeNanos() {

@@ -1,8 +1,5 @@
 package io.kiloshard.agent.snapshot;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 import io.kiloshard.agent.isolation.Cut;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
@@ -18,7 +15,9 @@ import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.RetainSnapshot;
 import io.micrometer.core.instrument.Counter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +102,9 @@ public final class RetainedSnapshots {
     lease.awaitFile().thenRun(() -> end.complete(null));
     lease.release();
     if (!end.isDone()) {
-      runtime.getEventLoop().schedule(() -> end.complete(null), MAX_QUEUE_MILLIS, TimeUnit.MILLISECONDS);
+      runtime
+          .getEventLoop()
+          .schedule(() -> end.complete(null), MAX_QUEUE_MILLIS, TimeUnit.MILLISECONDS);
     }
     end.thenRun(
         () -> {
@@ -119,7 +120,8 @@ public final class RetainedSnapshots {
       return entry;
     }
     snapshots.recordRead();
-    boolean isAvailable = snapshots.canConstruct() && timestamp >= snapshots.findClockHorizon(timestamp);
+    boolean isAvailable =
+        snapshots.canConstruct() && timestamp >= snapshots.findClockHorizon(timestamp);
     Entry equal = isAvailable ? findEqualEntry(timestamp) : null;
     if (equal != null) {
       entry = equal;
@@ -136,7 +138,9 @@ public final class RetainedSnapshots {
     for (Lease recent : recentLeases.reversed()) {
       Entry entry = recent.entry;
       boolean hasFailed = entry.snapshot.isDone() && entry.snapshot.join().isEmpty();
-      if (!hasFailed && entry.unresolvedWrites.isEmpty() && isolation.hasSameState(timestamp, entry.timestamp)) {
+      if (!hasFailed
+          && entry.unresolvedWrites.isEmpty()
+          && isolation.hasSameState(timestamp, entry.timestamp)) {
         return entry;
       }
     }

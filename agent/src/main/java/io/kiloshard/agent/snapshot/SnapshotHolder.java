@@ -1,12 +1,11 @@
 package io.kiloshard.agent.snapshot;
 
-import io.kiloshard.core.concurrent.Environment;
-
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.ShardStatement;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
