@@ -42,9 +42,12 @@ $$;
 
 CREATE OR REPLACE FUNCTION kiloshard.store_catalog(new_version bigint, new_document text)
 RETURNS void
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT kiloshard.check_internal_call();
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM kiloshard.check_internal_call();
   UPDATE kiloshard.catalog SET version = new_version, document = new_document;
+  PERFORM kiloshard.log_publications();
+END
 $$;
 
 CREATE OR REPLACE FUNCTION kiloshard.append_ddl_log(new_version bigint, new_entry text)

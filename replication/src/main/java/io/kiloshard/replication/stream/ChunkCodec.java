@@ -1,0 +1,123 @@
+package io.kiloshard.replication.stream;
+
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.stream.ChangeLogCalls.Chunk;
+import io.kiloshard.core.stream.ChangeLogCalls.Cursor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * The stored form of a change log. A chunk is a JSON header with its length, and then records. A
+ * record is its length, its type, and either a transaction's times or a change of that transaction.
+ */
+public final class ChunkCodec {
+  private static final int FORMAT_VERSION = 1;
+  private static final char TRANSACTION = 'B';
+  private static final int RELATIONS_OFFSET = Integer.BYTES + 1;
+
+  /** The records refer to {@code relations} by its keys. */
+  private record Header(int formatVersion, Map<Integer, List<LoggedRelation>> relations) {
+    Header {
+      Json.checkFormatVersion("a change log", formatVersion, FORMAT_VERSION);
+    }
+  }
+
+  private ChunkCodec() {}
+
+  /** Appends the record of a change, without its {@code data}. Returns the record's index. */
+  static int beginRecord(
+      ByteBuf output,
+      char operation,
+      int relationsId,
+      int bucket,
+      int removedKeyHash,
+      int addedKeyHash) {
+    int index = output.writerIndex();
+    output.writeInt(0).writeByte(operation).writeInt(relationsId).writeShort(bucket);
+    output.writeInt(removedKeyHash).writeInt(addedKeyHash);
+    return index;
+  }
+
+  static void endRecord(ByteBuf output, int recordIndex) {
+    output.setInt(recordIndex, output.writerIndex() - recordIndex);
+  }
+
+  public static List<LoggedChange> decodeChunk(byte[] chunk) {
+    ByteBuf input = Unpooled.wrappedBuffer(chunk);
+    Header header = Json.decode(ByteBufUtil.getBytes(input.readSlice(input.readInt())), Header.class);
+    var changes = new ArrayList<LoggedChange>();
+    long timestamp = 0;
+    long commitMicros = 0;
+    while (input.isReadable()) {
+      int endIndex = input.readerIndex() + input.readInt();
+      char type = (char) input.readByte();
+      if (type == TRANSACTION) {
+        timestamp = input.readLong();
+        commitMicros = input.readLong();
+      } else {
+        changes.add(
+            new LoggedChange(
+                timestamp,
+                commitMicros,
+                type,
+                Objects.requireNonNull(header.relations.get(input.readInt())),
+                input.readShort(),
+                input.readInt(),
+                input.readInt(),
+                ByteBufUtil.getBytes(input, input.readerIndex(), endIndex - input.readerIndex())));
+        input.readerIndex(endIndex);
+      }
+    }
+    return changes;
+  }
+
+  /** Packs the records of transactions, in the order of their timestamps, into chunks. */
+  static final class Writer {
+    private final List<List<LoggedRelation>> relationsById;
+    private final int chunkBytes;
+    private final Consumer<Chunk> sink;
+    private final ByteBuf records = Unpooled.buffer();
+    private final Map<Integer, List<LoggedRelation>> usedRelations = new HashMap<>();
+    private long lastTimestamp;
+    private int chunkCount;
+
+    Writer(List<List<LoggedRelation>> relationsById, int chunkBytes, Consumer<Chunk> sink) {
+      this.relationsById = relationsById;
+      this.chunkBytes = chunkBytes;
+      this.sink = sink;
+    }
+
+    void addRecord(long timestamp, long commitMicros, ByteBuf record) {
+      if (timestamp != lastTimestamp || !records.isReadable()) {
+        int index = records.writerIndex();
+        records.writeInt(0).writeByte(TRANSACTION).writeLong(timestamp).writeLong(commitMicros);
+        endRecord(records, index);
+        lastTimestamp = timestamp;
+      }
+      usedRelations.computeIfAbsent(
+          record.getInt(record.readerIndex() + RELATIONS_OFFSET), relationsById::get);
+      records.writeBytes(record);
+      if (records.readableBytes() >= chunkBytes) {
+        flush();
+      }
+    }
+
+    void flush() {
+      if (records.isReadable()) {
+        byte[] header = Json.encode(new Header(FORMAT_VERSION, usedRelations));
+        byte[] data = new byte[Integer.BYTES + header.length + records.readableBytes()];
+        Unpooled.wrappedBuffer(data).clear().writeInt(header.length).writeBytes(header).writeBytes(records);
+        records.clear();
+        usedRelations.clear();
+        sink.accept(new Chunk(new Cursor(lastTimestamp, chunkCount++), data));
+      }
+    }
+  }
+}
