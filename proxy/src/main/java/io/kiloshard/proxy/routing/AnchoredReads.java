@@ -71,7 +71,7 @@ final class AnchoredReads {
    *     cut that holds commits until the round has its snapshot
    */
   CompletableFuture<ReadScope> startRound(
-      ReadValidator.Round round,
+      Round round,
       TableSet tables,
       CompletableFuture<Void> earlierRounds,
       @Nullable Supplier<CompletableFuture<ReadScope>> heldCutTaker) {
@@ -90,8 +90,8 @@ final class AnchoredReads {
       anchorScope = verifyEarlierReads(exportCut(earlierRounds));
     }
     boolean hasExport = exportedCut != null && exportedTables.containsAll(tables);
-    round.readsExport = hasExport && heldCutTaker == null;
-    return round.readsExport
+    round.importsSnapshot = hasExport && heldCutTaker == null;
+    return round.importsSnapshot
         ? anchorScope
         : anchorScope.thenApply(
             exportScope -> {
@@ -125,7 +125,7 @@ final class AnchoredReads {
     TableSet tables = exportedTables;
     ShardClient client = session.getClient();
     client.getView().recordCut(CutReason.SLOW_STATEMENT);
-    var request = new CutRequest(client.listOwnerShardIds(), tables, Set.of(), false, 0, false);
+    var request = new CutRequest(client.listOwnerShardIds(), tables, Set.of(), false, 0);
     exportedCut = earlierRounds.thenCompose(_ -> CutCoordinator.of(client).takeCut(request));
     return exportedCut.thenApply(
         cut -> new ReadScope(tables, tables, cut.getId(), false, BucketSet.ALL, null));

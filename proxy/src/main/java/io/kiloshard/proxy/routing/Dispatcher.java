@@ -53,7 +53,7 @@ final class Dispatcher {
   private final StatementState statement;
   private final @Nullable Transaction transaction;
   private final SessionSettings settings;
-  private final ReadValidator.Round round;
+  private final Round round;
   private final RetryState retryState = new RetryState();
 
   private @Nullable ReadScope readScope;
@@ -67,7 +67,7 @@ final class Dispatcher {
       SessionSettings settings,
       @Nullable Object readKey) {
     this.session = session;
-    round = new ReadValidator.Round(readKey, transaction);
+    round = new Round(readKey, transaction);
     this.transaction = transaction;
     this.settings = settings;
     client = session.getClient();
@@ -92,18 +92,10 @@ final class Dispatcher {
     round.end.complete(null);
   }
 
-  /**
-   * Fails {@code results}, which are all of the gateway call, if their timestamp may be too low.
-   */
-  <T> CompletableFuture<T> confirmTimestamp(CompletableFuture<T> results) {
+  /** Must follow all replies of the gateway call. Returns false if their timestamp is too low. */
+  boolean confirmTimestamp() {
     TimestampRead timestampRead = statement.timestampRead;
-    return timestampRead == null || !hasTimestamp()
-        ? results
-        : results.thenApply(
-            value -> {
-              timestampRead.confirmTimestamp();
-              return value;
-            });
+    return timestampRead == null || !hasTimestamp() || timestampRead.confirmTimestamp();
   }
 
   private boolean hasTimestamp() {
@@ -138,7 +130,7 @@ final class Dispatcher {
 
   private boolean needsTransaction(int shardId, ShardCall call) {
     return transaction != null
-        && !round.readsExport
+        && !round.importsSnapshot
         && (call.statement().access() != Access.READ
             || round.staysInTransaction
             || transaction.affectsReads(shardId));
@@ -146,13 +138,9 @@ final class Dispatcher {
 
   private CompletableFuture<Optional<Result>> executeWithPortal(
       int shardId, BucketSet buckets, ShardCall call) {
-    if (hasTimestamp()) {
-      statement.excludeTimestamps();
-      return CompletableFuture.failedFuture(new ReadConflictException());
-    }
-    // A backend that imports a cut's snapshot cannot run the transaction's later statements.
-    boolean readsCut = readScope != null && readScope.cutId() != 0;
-    if (readsCut ? needsTransaction(shardId, call) : transaction != null) {
+    // A backend that imports a snapshot cannot run the transaction's later statements.
+    boolean mayImport = hasTimestamp() || readScope != null && readScope.cutId() != 0;
+    if (mayImport ? needsTransaction(shardId, call) : transaction != null) {
       return executeIn(transaction, shardId, buckets, call);
     }
     Transaction implicit = session.createImplicitTransaction(settings);
@@ -217,7 +205,7 @@ final class Dispatcher {
 
   private @Nullable WriteValidation prepareValidation(
       CommitOrderCheck.Read read, ShardCall call, @Nullable TargetRowCheck rowCheck) {
-    statement.reads.recordValidatedWrite(read.buckets(), call, settings);
+    statement.reads.needs.recordValidatedWrite(read.buckets(), call, settings);
     return round.canBeRejected || round.key instanceof CommitWatch
         ? new WriteValidation(
             client,
@@ -346,8 +334,8 @@ final class Dispatcher {
       return CompletableFuture.completedFuture(true);
     }
     if (statement.timestampRead != null && hasTimestamp()) {
-      statement.timestampRead.recordReply(reply.timestamp());
-      return CompletableFuture.completedFuture(true);
+      statement.timestampRead.recordReply(read.shardId(), reply);
+      return CompletableFuture.completedFuture(!round.shardIds.isEmpty() || confirmTimestamp());
     }
     CompletableFuture<Boolean> verdict =
         statement.reads.acceptsReply(round, reply.quietNanos())
@@ -499,6 +487,12 @@ final class Dispatcher {
           followRedirect(shardId, buckets, refusal.owners());
       case NotExecuted refusal when refusal.reason() == Reason.STALE_CATALOG ->
           reloadCatalog(shardId, buckets);
+      case NotExecuted refusal when refusal.reason() == Reason.NO_TIMESTAMP_READS -> {
+        if (statement.timestampRead != null) {
+          statement.timestampRead.recordUnsupportedShard(shardId);
+        }
+        throw recordLostSnapshot(shardId, buckets);
+      }
       case NotExecuted refusal when refusal.reason() == Reason.SNAPSHOT_LOST ->
           throw recordLostSnapshot(shardId, buckets);
       default -> waitForShard(shardId, buckets);
