@@ -122,3 +122,6 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
              loss_reason text, lag_micros bigint), pg_database d
    WHERE datname = current_database()
 $$;
+
+CREATE OR REPLACE FUNCTION kiloshard.pg_current_wal_lsn(stream jsonb) RETURNS pg_lsn STABLE
+RETURN (stream ->> 'current_lsn')::pg_lsn;
