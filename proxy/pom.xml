@@ -26,6 +26,11 @@
     </dependency>
     <dependency>
       <groupId>io.kiloshard</groupId>
+      <artifactId>kiloshard-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kiloshard</groupId>
       <artifactId>kiloshard-sql</artifactId>
       <version>${project.version}</version>
     </dependency>

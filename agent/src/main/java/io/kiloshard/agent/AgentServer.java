@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.stream.ChangeLogService;
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -127,6 +128,7 @@ public final class AgentServer implements AutoCloseable {
     closeActions.add(MachineReporter.install(context));
     OldTransactionReporter.install(context);
     ArchiveService.install(context);
+    ChangeLogService.install(context);
 
     closeActions.add(Recovery.install(context)::close);
     context.addActivationHook(CeilingWait::waitForCeiling);

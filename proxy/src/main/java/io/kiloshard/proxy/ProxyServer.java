@@ -1,5 +1,6 @@
 package io.kiloshard.proxy;
 
+import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -78,9 +79,10 @@ public final class ProxyServer implements AutoCloseable {
         notice -> view.expectRestart(notice.shardIds()));
 
     RpcSecurity security = RpcSecurity.from(config);
-    Map<EventLoop, SessionServices> services = createServices(config, group, view, security);
-    ShardClient shardClient = services.values().iterator().next().shardClient();
     controlClient = new ControlClient(security);
+    var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
+    Map<EventLoop, SessionServices> services = createServices(config, group, view, security, slots);
+    ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
         ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
@@ -120,7 +122,7 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   private static Map<EventLoop, SessionServices> createServices(
-      ClusterConfig config, EventLoopGroup group, ClusterView view, RpcSecurity security) {
+      ClusterConfig config, EventLoopGroup group, ClusterView view, RpcSecurity security, ReplicationSlots slots) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
@@ -136,6 +138,7 @@ public final class ProxyServer implements AutoCloseable {
               queryEngine,
               ddlEngine,
               settingResolver,
+              slots,
               resultMemory));
     }
     return services;

@@ -35,7 +35,7 @@ class ModuleDependencyTest {
     "id, core metadata",
     "replication, core pgwire",
     "agent, core protocol pgwire metadata replication",
-    "proxy, core protocol pgwire sql metadata id",
+    "proxy, core protocol pgwire sql metadata id replication",
     "controller, core sql metadata",
     "bench, core pgwire",
   })

@@ -66,7 +66,7 @@ public final class ShardIsolation {
   private final Map<TransactionId, PendingDecision> pendingDecisions = new LinkedHashMap<>();
   private final LinkedHashMap<TransactionId, Long> recentTimestamps = new LinkedHashMap<>();
   private final ShardClock clock;
-  private final TimestampCeiling ceiling;
+  public final TimestampCeiling ceiling;
   private final TimestampHistory timestampHistory;
   private boolean refusesTransactionCuts;
 

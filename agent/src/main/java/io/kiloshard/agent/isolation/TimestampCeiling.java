@@ -27,7 +27,7 @@ public final class TimestampCeiling {
   }
 
   /** Completes when a commit with {@code timestamp} may be sent to PostgreSQL. */
-  CompletableFuture<Void> awaitCoverage(long timestamp) {
+  public CompletableFuture<Void> awaitCoverage(long timestamp) {
     CompletableFuture<Void> write = pendingWrite;
     // Raising it early keeps the write off the path of a steady stream of commits.
     if (write == null && timestamp > ceiling - MAX_LEAD_NANOS / 4) {

@@ -50,6 +50,7 @@ final class StatusCommand implements Callable<Integer> {
           Map.of(),
           List.of(),
           List.of(),
+          List.of(),
           List.of());
 
   @Mixin ClusterOptions options;
@@ -234,6 +235,17 @@ final class StatusCommand implements Callable<Integer> {
                 String.join(",", machine.nodes()),
                 machine.reason(),
                 machine.detail()));
+    TextTable.printTable(
+        output,
+        List.of("SLOT", "STATE", "LAG"),
+        status.slots(),
+        slot ->
+            List.of(
+                slot.name(),
+                slot.lossReason() != null
+                    ? "lost: " + slot.lossReason()
+                    : slot.processId() != null ? "active" : "inactive",
+                slot.lagMicros() == null ? "" : "%.1f s".formatted(slot.lagMicros() / 1e6)));
     TextTable.printTable(
         output,
         List.of("MOVE FROM", "TO", "BUCKETS", "PHASE", "ROWS COPIED"),

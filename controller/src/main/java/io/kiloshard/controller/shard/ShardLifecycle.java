@@ -1,5 +1,6 @@
 package io.kiloshard.controller.shard;
 
+import io.kiloshard.core.stream.ChangeLogCalls;
 import io.kiloshard.controller.backup.BackupSlots;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
@@ -152,11 +153,27 @@ public final class ShardLifecycle {
       if (isDrained(table, shard.id())
           && !mayHaveWriter(shard)
           && !mayHoldNeededDecision(table, shard.id())) {
+        handOverChangeLogs(table, shard);
         BackupSlots.tryDropSlot(config, shard);
         state.updateTable(current -> current.withoutShard(shard.id()));
         LOG.info("Removed shard {}", shard.name());
       }
     }
+  }
+
+  /** A slot that still needs the log of a silent shard is lost. */
+  private void handOverChangeLogs(RoutingTable table, ShardInfo shard) {
+    if (!state.hasUsableSlot()) {
+      return;
+    }
+    ShardInfo heir = table.findShard(table.getOwner(Buckets.HOME_BUCKET).shardId()).orElseThrow();
+    boolean isSilent = silenceStartNanosByShard.containsKey(shard.id());
+    client.call(
+        (isSilent ? heir : shard).getPrimaryNode().agentAddress().toSocketAddress(),
+        isSilent ? ChangeLogCalls.RECORD_LOSS_METHOD : ChangeLogCalls.HAND_OVER_METHOD,
+        new ChangeLogCalls.Handover(shard.id(), heir.id()),
+        Empty.class,
+        MEMBERSHIP_TIMEOUT);
   }
 
   /** Once the cluster serves clients, each agent initializes one shard at a time. */

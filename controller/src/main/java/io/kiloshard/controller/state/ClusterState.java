@@ -1,5 +1,7 @@
 package io.kiloshard.controller.state;
 
+import io.kiloshard.metadata.Versioned;
+import io.kiloshard.core.stream.SlotRegistry;
 import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -23,6 +25,7 @@ public final class ClusterState {
 
   private final MetadataStore store;
   private volatile @Nullable RoutingTable cachedTable;
+  private volatile SlotRegistry cachedSlots = SlotRegistry.EMPTY;
   private volatile MovePlan cachedPlan = MovePlan.EMPTY;
   private volatile JobErrors cachedJobErrors = JobErrors.EMPTY;
   private volatile SlowMachines cachedSlowMachines = SlowMachines.NONE;
@@ -30,6 +33,7 @@ public final class ClusterState {
   public ClusterState(MetadataStore store) {
     this.store = store;
     store.watchRoutingTable(table -> cachedTable = table);
+    store.watchRecord(SlotRegistry.RECORD_PATH, SlotRegistry.class, slots -> cachedSlots = slots);
     store.watchRecord(PLAN_PATH, MovePlan.class, plan -> cachedPlan = plan);
     store.watchRecord(JOB_ERRORS_PATH, JobErrors.class, errors -> cachedJobErrors = errors);
     store.watchRecord(SlowMachines.PATH, SlowMachines.class, slow -> cachedSlowMachines = slow);
@@ -50,6 +54,21 @@ public final class ClusterState {
     store.createRecord(PLAN_PATH, initialPlan);
     store.createRecord(JOB_ERRORS_PATH, JobErrors.EMPTY);
     store.createRoutingTable(initialTable);
+  }
+
+  public SlotRegistry getCachedSlots() {
+    return cachedSlots;
+  }
+
+  public SlotRegistry readSlots() {
+    return store
+        .readRecord(SlotRegistry.RECORD_PATH, SlotRegistry.class)
+        .map(Versioned::value)
+        .orElse(SlotRegistry.EMPTY);
+  }
+
+  public boolean hasUsableSlot() {
+    return !readSlots().listUsableSlots(System.currentTimeMillis()).isEmpty();
   }
 
   public boolean isConnected() {

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.status;
 
+import io.kiloshard.core.stream.SlotStatus;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.shard.OldTransactions;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ public record ClusterStatus(
     Map<String, String> jobErrors,
     List<Transaction> unresolvedTransactions,
     List<OldTransaction> oldTransactions,
+    List<SlotStatus> slots,
     List<SlowMachine> slowMachines) {
   public static final String METHOD = "controller.get_status";
 

@@ -65,6 +65,7 @@ public final class StatusCollector {
         state.getCachedJobErrors(),
         listTransactions(table),
         listOldTransactions(table),
+        (isConnected ? state.readSlots() : state.getCachedSlots()).describeSlots(System.currentTimeMillis()),
         listSlowMachines(table));
   }
 

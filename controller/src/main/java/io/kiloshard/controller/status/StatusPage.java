@@ -1,5 +1,8 @@
 package io.kiloshard.controller.status;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import io.kiloshard.core.stream.SlotStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.controller.state.AgentClient;
@@ -37,9 +40,26 @@ public final class StatusPage {
     Gauge.builder(
             "kiloshard.moves.pending.buckets", () -> state.getCachedPlan().targetsByBucket().size())
         .register(server.getRegistry());
+    Gauge.builder(
+            "kiloshard.slot.max.lag.seconds",
+            () ->
+                streamSlots(state)
+                    .filter(slot -> slot.lossReason() == null)
+                    .mapToDouble(slot -> Objects.requireNonNullElse(slot.lagMicros(), 0L) / 1e6)
+                    .max()
+                    .orElse(0))
+        .register(server.getRegistry());
+    Gauge.builder(
+            "kiloshard.slots.lost",
+            () -> streamSlots(state).filter(slot -> slot.lossReason() != null).count())
+        .register(server.getRegistry());
     MultiGauge slowMachines =
         MultiGauge.builder("kiloshard.slow.machine").register(server.getRegistry());
     state.watchSlowMachines(machines -> slowMachines.register(createRows(machines)));
+  }
+
+  private static Stream<SlotStatus> streamSlots(ClusterState state) {
+    return state.getCachedSlots().describeSlots(System.currentTimeMillis()).stream();
   }
 
   private static List<MultiGauge.Row<?>> createRows(SlowMachines machines) {

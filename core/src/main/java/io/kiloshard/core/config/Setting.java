@@ -107,6 +107,11 @@ public enum Setting {
   /** Moves slow down while they make short statements or commits take longer in an agent. */
   MOVE_TARGET_LATENCY_MILLIS(25, 1, Integer.MAX_VALUE),
 
+  // Change stream
+
+  /** Most bytes of unconfirmed changes that each shard keeps. A slot that needs more is lost. */
+  CHANGE_RETENTION_BYTES(8L << 30, 1 << 16, Long.MAX_VALUE),
+
   // Shard processes
 
   /** Whether an agent reaches the shards on its own host through Unix sockets instead of TCP. */

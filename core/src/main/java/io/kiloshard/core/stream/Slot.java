@@ -48,6 +48,11 @@ public record Slot(
         && (lease == null || nowMillis - lease.renewalMillis > ABANDONMENT_MILLIS);
   }
 
+  /** Tests for a temporary or unfinished slot whose name another connection may take. */
+  public boolean isOrphaned(long nowMillis) {
+    return (isTemporary || !isCreated()) && findValidLease(nowMillis) == null;
+  }
+
   public Slot withStart(long lsn) {
     return new Slot(name, isTemporary, lsn, lsn, lease, lossReason);
   }

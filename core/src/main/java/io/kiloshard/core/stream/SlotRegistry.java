@@ -1,16 +1,26 @@
 package io.kiloshard.core.stream;
 
+import java.util.concurrent.TimeUnit;
+import java.time.Instant;
+import java.util.function.Predicate;
+import java.util.Comparator;
 import io.kiloshard.core.json.Json;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** The metadata record of all replication slots. It exists from the first slot's creation on. */
-public record SlotRegistry(int formatVersion, List<Slot> slots) {
+/**
+ * The metadata record of all replication slots.
+ *
+ * @param clockOriginMillis the wall clock's time at timestamp 0, as a proxy has last computed it.
+ *     With it, a node without the cluster clock can show a slot's lag
+ */
+public record SlotRegistry(int formatVersion, long clockOriginMillis, List<Slot> slots) {
   public static final String RECORD_PATH = "replication-slots";
   private static final int FORMAT_VERSION = 1;
-  public static final SlotRegistry EMPTY = new SlotRegistry(FORMAT_VERSION, List.of());
+  public static final SlotRegistry EMPTY = new SlotRegistry(FORMAT_VERSION, Instant.parse("2025-01-01T00:00:00Z").toEpochMilli(), List.of());
+  private static final long CLOCK_TOLERANCE_MILLIS = 20;
 
   public SlotRegistry {
     Json.checkFormatVersion("the replication slots", formatVersion, FORMAT_VERSION);
@@ -28,16 +38,35 @@ public record SlotRegistry(int formatVersion, List<Slot> slots) {
         .toList();
   }
 
+  public List<SlotStatus> describeSlots(long nowMillis) {
+    return SlotStatus.describeSlots(this, TimeUnit.MILLISECONDS.toNanos(nowMillis - clockOriginMillis), nowMillis);
+  }
+
+  /** Records that cluster time is {@code timestamp} at {@code nowMillis}. */
+  public SlotRegistry withClock(long timestamp, long nowMillis) {
+    long originMillis = nowMillis - TimeUnit.NANOSECONDS.toMillis(timestamp);
+    return Math.abs(originMillis - clockOriginMillis) < CLOCK_TOLERANCE_MILLIS
+        ? this
+        : new SlotRegistry(formatVersion, originMillis, slots);
+  }
+
   public SlotRegistry withoutAbandonedSlots(long nowMillis) {
-    return withSlots(slots.stream().filter(slot -> !slot.isAbandoned(nowMillis)));
+    return withoutSlots(slot -> slot.isAbandoned(nowMillis));
   }
 
   public SlotRegistry withoutSlot(String name) {
-    return withSlots(slots.stream().filter(slot -> !slot.name().equals(name)));
+    return withoutSlots(slot -> slot.name().equals(name));
   }
 
-  public SlotRegistry withNewSlot(Slot slot) {
-    return withSlots(Stream.concat(slots.stream(), Stream.of(slot)));
+  public SlotRegistry withoutSlots(Predicate<Slot> condition) {
+    return withSlots(slots.stream().filter(condition.negate()));
+  }
+
+  /** Adds {@code slot}, or replaces the one with its name. */
+  public SlotRegistry withSlot(Slot slot) {
+    return withSlots(
+        Stream.concat(withoutSlot(slot.name()).slots.stream(), Stream.of(slot))
+            .sorted(Comparator.comparing(Slot::name)));
   }
 
   public SlotRegistry mapSlots(UnaryOperator<Slot> change) {
@@ -45,6 +74,6 @@ public record SlotRegistry(int formatVersion, List<Slot> slots) {
   }
 
   private SlotRegistry withSlots(Stream<Slot> newSlots) {
-    return new SlotRegistry(formatVersion, newSlots.toList());
+    return new SlotRegistry(formatVersion, clockOriginMillis, newSlots.toList());
   }
 }

@@ -125,6 +125,10 @@ public final class BackendMessages {
     writeCopyResponse(output, 'H', isBinary ? 1 : 0, columnCount);
   }
 
+  public static void writeCopyBothResponse(ByteBuf output) {
+    writeCopyResponse(output, 'W', 0, 0);
+  }
+
   public static void writeErrorResponse(ByteBuf output, SqlException error) {
     writeFields(output, 'E', error);
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.sql.ddl.PublicationStatement;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
@@ -46,15 +47,20 @@ record CatalogAccess(ShardGateway gateway) {
   }
 
   private static ShardCall createCall(String sql, @Nullable String... arguments) {
-    return ShardCall.ofText(Access.DDL, sql, arguments).withWriteScope(WriteScope.EMPTY);
+    PublicationStatement publication = sql.startsWith(InternalCall.MARKER) ? null : PublicationStatement.parseStatement(sql);
+    return publication != null
+        ? createCall(InternalCall.createSql("change_publication($1)"), publication.script())
+        : ShardCall.ofText(Access.DDL, sql, arguments).withWriteScope(WriteScope.EMPTY);
   }
 
   /** Runs a client's statement. */
   CompletableFuture<Result> executeChange(int shardId, String sql) {
+    PublicationStatement publication = PublicationStatement.parseStatement(sql);
     return gateway.executeOnShard(
         shardId,
         createCall(sql)
-            .withEffects(EscrowRules.declareLocks(sql, gateway.getCatalog(), Effects.UNKNOWN)));
+            .withEffects(EscrowRules.declareLocks(sql, gateway.getCatalog(), Effects.UNKNOWN)))
+        .thenApply(result -> publication == null ? result : Result.ofCommand(publication.commandTag()));
   }
 
   /** Runs {@code sql} in a savepoint that is then rolled back, and returns its error, if any. */

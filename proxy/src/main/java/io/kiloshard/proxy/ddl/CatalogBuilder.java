@@ -138,7 +138,7 @@ final class CatalogBuilder {
   /** Returns statements that give each table the replica identity that bucket moves need. */
   List<String> listIdentityStatements() {
     return after.relations().stream()
-        .filter(relation -> !relation.hasRequiredIdentity(getTable(relation)))
+        .filter(relation -> !relation.hasRequiredIdentity(getTable(relation), !neededFullIdentity(relation)))
         .map(
             relation ->
                 "ALTER TABLE "
@@ -146,6 +146,13 @@ final class CatalogBuilder {
                     + " REPLICA IDENTITY "
                     + (relation.needsFullIdentity(getTable(relation)) ? "FULL" : "DEFAULT"))
         .toList();
+  }
+
+  private boolean neededFullIdentity(Relation relation) {
+    return before
+        .findRelation(relation.oid())
+        .flatMap(old -> catalog.findTable(old.name()).map(old::needsFullIdentity))
+        .orElse(false);
   }
 
   private Table getTable(Relation relation) {

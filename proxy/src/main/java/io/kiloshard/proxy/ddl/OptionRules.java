@@ -47,10 +47,10 @@ final class OptionRules {
             "an unlogged sequence is not supported", "Use ALTER SEQUENCE ... SET LOGGED."));
   }
 
-  /** Bucket moves decide the replica identity, so another choice would not last. */
+  /** Bucket moves need the default or the full identity, so another choice would not last. */
   static void checkReplicaIdentity(Relation previous, Relation relation, Table table) {
     if (!relation.replicaIdentity().equals(previous.replicaIdentity())
-        && !relation.hasRequiredIdentity(table)) {
+        && !relation.hasRequiredIdentity(table, /* mayBeFull= */ true)) {
       throw SqlException.unsupported(
           "this REPLICA IDENTITY of table "
               + relation.name()

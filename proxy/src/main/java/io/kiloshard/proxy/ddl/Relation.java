@@ -168,7 +168,10 @@ record Relation(
         == Column.Generation.COMPUTED;
   }
 
-  boolean hasRequiredIdentity(Table table) {
-    return isPartitioned || replicaIdentity.equals(needsFullIdentity(table) ? "f" : "d");
+  /** With {@code mayBeFull}, a client has chosen a full identity for its change stream. */
+  boolean hasRequiredIdentity(Table table, boolean mayBeFull) {
+    return isPartitioned
+        || replicaIdentity.equals(needsFullIdentity(table) ? "f" : "d")
+        || mayBeFull && replicaIdentity.equals("f");
   }
 }

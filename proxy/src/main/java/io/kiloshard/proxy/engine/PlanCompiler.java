@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
@@ -154,6 +155,7 @@ final class PlanCompiler {
           new MapParametersOperator(node.sql()::selectParameters, compileNode(node.input()));
       case BindLiteralsNode node ->
           MapParametersOperator.bindLiterals(node.literals(), compileNode(node.input()));
+      case BindStreamNode node -> new BindStreamOperator(compileNode(node.input()));
       case BindValueNode node -> new BindValueOperator(node.value(), compileNode(node.input()));
       case SumShardsNode node ->
           new SumShardsOperator(node.measureSql(), compileNode(node.input()));

@@ -42,6 +42,9 @@ public interface QueryContext {
   /** Returns the JSON document with the session's settings, cursors and advisory locks. */
   byte[] describeSession();
 
+  /** Returns the JSON document with the replication slots and the stream's current position. */
+  CompletableFuture<byte[]> describeChangeStream();
+
   /**
    * Returns how many rows the client reads at first: 0 for DECLARE, or the row limit of Execute.
    */

@@ -68,6 +68,11 @@ public final class SubstatementContext implements QueryContext {
   }
 
   @Override
+  public CompletableFuture<byte[]> describeChangeStream() {
+    return session.describeChangeStream();
+  }
+
+  @Override
   public boolean isReadOnly() {
     return session.isReadOnly();
   }

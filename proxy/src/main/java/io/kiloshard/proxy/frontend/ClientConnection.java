@@ -45,6 +45,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private @Nullable Login login;
   private @Nullable CancelKey cancelKey;
   private @Nullable Established established;
+  private @Nullable ReplicationProtocol replication;
 
   /** A message that has been read but waits for its look-ahead. */
   private @Nullable ClientMessage waitingMessage;
@@ -101,6 +102,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       established.activity().cancelTimeout();
       established.session().close();
     }
+    if (replication != null) {
+      replication.close();
+    }
     copyStream.failReads(SessionClient.createDisconnectError());
     output.checkWritable();
     output.flush();
@@ -122,7 +126,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     isTerminated = true;
     context.metrics().recordError(reason);
     // A running statement may still commit, and only class 08 means that the outcome is unknown.
-    SqlException error = isBusy ? reason.withField('C', SqlState.OUTCOME_UNKNOWN) : reason;
+    SqlException error = isBusy && !isStreaming() ? reason.withField('C', SqlState.OUTCOME_UNKNOWN) : reason;
     BackendMessages.writeErrorResponse(output.getBuffer(), error.withSeverity("FATAL"));
     output.flush();
     channel.close();
@@ -172,6 +176,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     return channel.eventLoop();
   }
 
+  boolean isActive() {
+    return channel.isActive();
+  }
+
+  private boolean isStreaming() {
+    return replication != null && replication.isStreaming();
+  }
+
   @Nullable CancelKey getCancelKey() {
     return cancelKey;
   }
@@ -185,6 +197,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         established.session().getGateway().cancelCommits(error);
       }
       copyStream.failReads(error);
+      if (replication != null) {
+        replication.cancelCommand(error);
+      }
     }
   }
 
@@ -206,7 +221,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   void closeIfDrained() {
-    if (context.connections().isDraining()
+    if (context.connections().isDraining() && isStreaming()) {
+      terminateByAdministrator();
+    } else if (context.connections().isDraining()
         && established != null
         && established.protocol().isIdle()) {
       // The listener runs once the socket has accepted the last reply.
@@ -243,6 +260,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private void openSession(StartupParameters parameters) {
+    if (parameters.isReplication()) {
+      services.slots().checkAccess(parameters.user());
+    }
     CancelKey key = context.connections().addConnection(this);
     cancelKey = key;
     Session.open(services, this, parameters.user(), parameters.settings())
@@ -258,6 +278,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
                   new QueryProtocol(
                       session, input, output, copyStream, activity, this::createSpool);
               established = new Established(session, protocol, activity);
+              if (parameters.isReplication()) {
+                replication = new ReplicationProtocol(this, session, output, copyStream, services.slots());
+              }
               protocol.reportSettings();
               BackendMessages.writeBackendKeyData(
                   output.getBuffer(), key.processId(), key.secretKey());
@@ -310,7 +333,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   /** Reports an immediate error here, so that a pipeline of failing messages does not recurse. */
   private CompletableFuture<Void> dispatchMessage(QueryProtocol protocol, ClientMessage message) {
     try {
-      CompletableFuture<Void> handled = protocol.handleMessage(message);
+      CompletableFuture<Void> command = replication == null ? null : replication.handleMessage(message);
+      CompletableFuture<Void> handled = command == null ? protocol.handleMessage(message) : command.thenRun(protocol::writeReadyForQuery);
       return handled.isCompletedExceptionally()
           ? reportError(protocol, message, handled.exceptionNow())
           : handled;

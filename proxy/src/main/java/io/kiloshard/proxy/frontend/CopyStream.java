@@ -32,6 +32,13 @@ final class CopyStream {
     output.flush();
   }
 
+  /** The caller writes its own CopyData and CopyDone. */
+  void startCopyBoth() {
+    readError = null;
+    BackendMessages.writeCopyBothResponse(output.getBuffer());
+    output.flush();
+  }
+
   void startCopyOut(boolean isBinary, int columnCount) {
     isCopyingOut = true;
     BackendMessages.writeCopyOutResponse(output.getBuffer(), isBinary, columnCount);

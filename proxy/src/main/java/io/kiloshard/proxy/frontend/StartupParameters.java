@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.session.setting.SettingSyntax;
+import io.kiloshard.sql.command.ReplicationParser;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ import java.util.regex.Pattern;
  * @param protocolOptions the requested protocol extensions, none of which is supported
  */
 record StartupParameters(
-    String user, String database, Map<String, String> settings, List<String> protocolOptions) {
+    String user, String database, Map<String, String> settings, List<String> protocolOptions, boolean isReplication) {
   private static final Pattern OPTION =
       Pattern.compile("\\s*+(?:-c\\s*+|--)([^=\\s]++)=((?:\\\\.|[^\\s\\\\])*+)\\s*+");
 
@@ -38,10 +39,9 @@ record StartupParameters(
           SqlState.INVALID_AUTHORIZATION, "no PostgreSQL user name specified in startup packet");
     }
     String replication = requireNonNullElse(values.remove("replication"), "off");
-    if (replication.equals("database") || SettingSyntax.parseBoolean("replication", replication)) {
-      throw SqlException.unsupported(
-          "replication connections are not supported",
-          "Write events to an outbox table, and delete each one that has been delivered. A subscription to a shard loses rows when buckets move.");
+    boolean isReplication = replication.equals("database");
+    if (!isReplication && SettingSyntax.parseBoolean("replication", replication)) {
+      throw ReplicationParser.createPhysicalError();
     }
     String database = requireNonNullElse(values.remove("database"), "");
     Map<String, String> settings =
@@ -56,7 +56,7 @@ record StartupParameters(
           }
         });
     return new StartupParameters(
-        user, database.isEmpty() ? user : database, settings, protocolOptions);
+        user, database.isEmpty() ? user : database, settings, protocolOptions, isReplication);
   }
 
   private static Map<String, String> parseOptions(String options) {

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.proxy.stream.BlockingCalls;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReplicaIdentityErrors;
 import io.kiloshard.core.error.SqlException;
@@ -279,6 +280,12 @@ public final class Session implements QueryContext {
   @Override
   public byte[] describeSession() {
     return Json.encode(SessionDescription.describeSession(this));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> describeChangeStream() {
+    return new BlockingCalls(services.shardClient().getEventLoop())
+        .runOffLoop(() -> Json.encode(services.slots().describeSlots()));
   }
 
   @Override

@@ -40,6 +40,9 @@ final class SessionFunctions {
 
   static CompletableFuture<PreparedQuery> planCalls(
       Session session, List<SessionCall> calls, int[] parameterTypes) {
+    if (calls.getFirst().kind().usesSlot()) {
+      return SlotFunctions.planCall(session, calls.getFirst(), parameterTypes);
+    }
     var functions = new SessionFunctions(session, calls);
     List<Description.Field> fields = calls.stream().map(SessionFunctions::describeResult).toList();
     var expressions = new ArrayList<String>();
@@ -139,6 +142,7 @@ final class SessionFunctions {
           PG_ADVISORY_UNLOCK,
           PG_ADVISORY_UNLOCK_SHARED ->
           LocalQuery.createField(name, TypeOids.BOOL, 1);
+      default -> throw new IllegalStateException(call.kind() + " is a slot function");
     };
   }
 
@@ -222,6 +226,7 @@ final class SessionFunctions {
       case PG_ADVISORY_UNLOCK -> locks.releaseLock(exclusiveKey);
       case PG_ADVISORY_UNLOCK_SHARED -> locks.releaseLock(sharedKey);
       case PG_ADVISORY_UNLOCK_ALL -> locks.releaseAll().thenApply(_ -> "");
+      default -> throw new IllegalStateException(kind + " is a slot function");
     };
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.engine.QueryEngine;
@@ -13,4 +14,5 @@ public record SessionServices(
     QueryEngine queryEngine,
     DdlEngine ddlEngine,
     SettingResolver settingResolver,
+    ReplicationSlots slots,
     ResultMemory resultMemory) {}

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.stream;
 
+import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
@@ -15,6 +16,7 @@ import io.kiloshard.metadata.Versioned;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,7 @@ public final class ReplicationSlots {
 
   /** Returns a number that identifies the cluster. Does not block. */
   public long getSystemId() {
-    return Long.parseLong(config.deriveSecret("system identifier").chars().limit(18).collect(StringBuilder::new, (digits, next) -> digits.append(1 + next % 9), StringBuilder::append).toString());
+    return HexFormat.fromHexDigitsToLong(config.deriveSecret("system-identifier"), 0, 15);
   }
 
   /** Returns a position after every acknowledged commit. */
@@ -136,7 +138,12 @@ public final class ReplicationSlots {
     return metadata.updateRecord(
         SlotRegistry.RECORD_PATH,
         SlotRegistry.class,
-        registry -> change.apply(registry.withoutAbandonedSlots(Environment.getEpochMillis())));
+        registry -> {
+          long nowMillis = Environment.getEpochMillis();
+          TimeInterval time = logs.view().readClusterTime();
+          SlotRegistry changed = change.apply(registry.withoutAbandonedSlots(nowMillis));
+          return time.isKnown() ? changed.withClock(time.latest(), nowMillis) : changed;
+        });
   }
 
   static Slot requireSlot(SlotRegistry registry, String name) {

@@ -54,6 +54,7 @@ public final class PgOutputEncoder implements ChangeMerger.Sink {
   private long commitMicros;
   private long sendMicros;
   private long changeCount;
+  private long endedTimestamp;
 
   /** Calls {@code outputSupplier} for each message. */
   public PgOutputEncoder(
@@ -78,6 +79,11 @@ public final class PgOutputEncoder implements ChangeMerger.Sink {
 
   public long getChangeCount() {
     return changeCount;
+  }
+
+  /** Returns the timestamp of the last transaction whose messages are all written. */
+  public long getEndedTimestamp() {
+    return endedTimestamp;
   }
 
   @Override
@@ -107,6 +113,7 @@ public final class PgOutputEncoder implements ChangeMerger.Sink {
       output.writeByte(0).writeLong(Lsn.ofCommit(timestamp)).writeLong(Lsn.ofEnd(timestamp));
       endMessage(output.writeLong(commitMicros), lengthIndex);
     }
+    endedTimestamp = timestamp;
   }
 
   /** A partitioned table counts as truncated only if all its partitions are. */

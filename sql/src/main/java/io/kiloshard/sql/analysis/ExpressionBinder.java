@@ -123,7 +123,6 @@ final class ExpressionBinder {
     }
     Functions.checkAllowed(call.getName());
     Block block = scope.block();
-    ServerState.checkWalPosition(call.getName(), block);
     int referenceCount = block.references.size();
     int outerReferenceCount = block.outerReferenceCount;
     bindExpressions(call.getChildren(), scope);

@@ -14,12 +14,12 @@ public final class ServerState {
   private static final Pattern RELATIONS =
       Pattern.compile(
           "pg_(stat(io)?_\\w+|stats(_ext\\w*)?|statistic(_ext_data)?|locks|prepared_(statements|xacts)"
-              + "|replication_(slots|origin_status)|backend_memory_contexts|shmem_allocations\\w*|aios)");
+              + "|replication_origin_status|backend_memory_contexts|shmem_allocations\\w*|aios)");
 
   private static final Pattern FUNCTIONS =
       Pattern.compile(
           "pg_(stat_get_\\w+|lock_status|\\w*blocking_pids|show_all_settings|cursor|prepared_(statement|xact)"
-              + "|get_replication_slots|control_(checkpoint|recovery)|last_committed_xact|xact_commit_timestamp\\w*"
+              + "|get_replication_slots|logical_slot_\\w+|\\w+_(physical|logical)_replication_slot|control_(checkpoint|recovery)|last_committed_xact|xact_commit_timestamp\\w*"
               + "|relation_filepath|current_xact_id_if_assigned)|txid_current_if_assigned|inet_server_(addr|port)");
 
   private ServerState() {}
@@ -32,16 +32,6 @@ public final class ServerState {
 
   static void checkFunction(String name) {
     if (FUNCTIONS.matcher(name).matches()) {
-      throw createError("function " + name);
-    }
-  }
-
-  /**
-   * Each shard has its own WAL, so a position is meaningful only if a shard key selects the shard.
-   */
-  static void checkWalPosition(String name, Block block) {
-    if (name.startsWith("pg_current_wal_")
-        && block.getSources().stream().noneMatch(Source::isDistributed)) {
       throw createError("function " + name);
     }
   }

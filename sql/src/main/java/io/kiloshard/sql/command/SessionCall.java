@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     this name
  */
 public record SessionCall(
-    Kind kind, List<String> arguments, String columnName, @Nullable String requiredSetting) {
+    Kind kind, List<String> arguments, String columnName, @Nullable String requiredSetting, boolean isInFrom) {
   /** Each constant is named after its function. */
   public enum Kind {
     NEXT_ID(0, 1),
@@ -30,7 +30,10 @@ public record SessionCall(
     PG_TRY_ADVISORY_LOCK_SHARED(1, 2),
     PG_ADVISORY_UNLOCK(1, 2),
     PG_ADVISORY_UNLOCK_SHARED(1, 2),
-    PG_ADVISORY_UNLOCK_ALL(0, 0);
+    PG_ADVISORY_UNLOCK_ALL(0, 0),
+    PG_CREATE_LOGICAL_REPLICATION_SLOT(2, 5),
+    PG_REPLICATION_SLOT_ADVANCE(2, 2),
+    PG_DROP_REPLICATION_SLOT(1, 1);
 
     private final int minArgumentCount;
     private final int maxArgumentCount;
@@ -38,6 +41,10 @@ public record SessionCall(
     Kind(int minArgumentCount, int maxArgumentCount) {
       this.minArgumentCount = minArgumentCount;
       this.maxArgumentCount = maxArgumentCount;
+    }
+
+    public boolean usesSlot() {
+      return name().contains("REPLICATION_SLOT");
     }
 
     String getFunctionName() {
@@ -57,7 +64,7 @@ public record SessionCall(
             .map(text -> text.equalsIgnoreCase("name") ? SqlText.quoteLiteral(settingName) : text)
             .toList(),
         columnName,
-        settingName);
+        settingName, isInFrom);
   }
 
   public SessionCall {

@@ -81,7 +81,7 @@ public final class SessionCallParser {
     if (!cursor.acceptTokens("select")) {
       return List.of();
     }
-    cursor.acceptTokens("*", "from");
+    boolean isInFrom = cursor.acceptTokens("*", "from");
     var calls = new ArrayList<SessionCall>();
     do {
       SessionCall.Kind kind =
@@ -100,7 +100,7 @@ public final class SessionCallParser {
               kind,
               arguments,
               hasAlias ? cursor.expectIdentifier() : kind.getFunctionName(),
-              null));
+              null, isInFrom));
     } while (calls.size() < MAX_CALL_COUNT && cursor.acceptTokens(","));
     if (cursor.acceptTokens("from")) {
       String settingName = parseSettingFilter(cursor);
@@ -111,7 +111,7 @@ public final class SessionCallParser {
     }
     boolean mixesRowCounts =
         calls.size() > 1
-            && calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.NEXT_IDS);
+            && calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.NEXT_IDS || call.kind().usesSlot());
     return cursor.isAtEnd() && !mixesRowCounts ? calls : List.of();
   }
 

@@ -24,7 +24,7 @@ public enum ChangeKind {
   COMMENT,
   GRANT,
   CREATE_VIEW,
-  /** Any other CREATE without OR REPLACE, except that of an extension. */
+  /** Any other CREATE without OR REPLACE, except that of an extension, or a publication's change. */
   CREATE_OBJECT,
   ALTER_SEQUENCE,
   /** Any other change or drop of a view, sequence, statistics object, function or trigger. */

@@ -70,6 +70,9 @@ public final class DdlParser {
   private DdlStatement parseStatement() {
     String command = cursor.next().value().toUpperCase(Locale.ROOT);
     StatementRules.checkStatement(sql);
+    if (PublicationStatement.parseStatement(sql) != null) {
+      return new SchemaChange(sql, ChangeKind.CREATE_OBJECT);
+    }
     return switch (command) {
       case "CREATE" -> parseCreate();
       case "ALTER" -> cursor.acceptTokens("table") ? parseAlterTable() : parseOtherObject(command);

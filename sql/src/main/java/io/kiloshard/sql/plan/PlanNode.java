@@ -12,6 +12,7 @@ public sealed interface PlanNode
         AlternativesNode,
         AtomicNode,
         BindLiteralsNode,
+        BindStreamNode,
         BindValueNode,
         CheckTimeTextNode,
         CheckViewsNode,

@@ -1,5 +1,7 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.rewrite.StreamRelations;
+import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -254,6 +256,15 @@ public final class StatementPlanner {
     if (sessionSql != null) {
       return () -> bindValue(planRewritten(statement, sessionSql), BindValueNode.Value.SESSION);
     }
+    String streamSql =
+        StreamRelations.replaceReferences(
+            analysis, statement.getTokens(), statement.getNextParameterNumber());
+    if (streamSql != null) {
+      return () -> {
+        Plan plan = planRewritten(statement, streamSql);
+        return plan.bindLastParameter(new BindStreamNode(plan.root()));
+      };
+    }
     String declaredSql =
         context.getCatalog().timeChecks().hasConstraints()
             ? DeclaredChecks.replaceReferences(analysis, statement.getTokens())
@@ -276,7 +287,7 @@ public final class StatementPlanner {
   private @Nullable Supplier<Plan> matchSystemFunctions(ParsedStatement statement) {
 
     String guardedSql =
-        RedirectedFunctions.replaceSetvalCalls(statement.getSql(), statement.getTokens());
+        RedirectedFunctions.replacePlainCalls(statement.getSql(), statement.getTokens());
     if (guardedSql != null) {
       return () -> planRewritten(statement, guardedSql);
     }

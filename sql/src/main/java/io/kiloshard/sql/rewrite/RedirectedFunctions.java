@@ -44,9 +44,13 @@ public final class RedirectedFunctions {
     return replaceCalls(ADVISORY_LOCK_NAMES, sql, tokens, "$" + parameterNumber + ", ");
   }
 
-  /** Returns the rewritten text, or null if the statement does not call setval. */
-  public static @Nullable String replaceSetvalCalls(String sql, List<Token> tokens) {
-    return replaceCalls(Set.of("setval"), sql, tokens, "");
+  /** Returns the rewritten text, or null if no call needs just another schema. */
+  public static @Nullable String replacePlainCalls(String sql, List<Token> tokens) {
+    // A subscriber passes the row filter of a published table to pg_get_expr.
+    boolean listsTables = tokens.stream().anyMatch(token -> token.is("pg_get_publication_tables"));
+    return replaceCalls(
+        listsTables ? Set.of("setval", "pg_get_publication_tables", "pg_get_expr") : Set.of("setval"),
+        sql, tokens, "");
   }
 
   /** Returns the rewritten text, or null if no call can print an index. */

@@ -42,7 +42,7 @@ class ServerStateTest {
         "SELECT pg_blocking_pids(1)",
         "SELECT txid_current_if_assigned()",
         "SELECT pg_stat_get_live_tuples(1259)",
-        "SELECT pg_current_wal_lsn()",
+        "SELECT * FROM pg_logical_slot_get_changes('slot', NULL, NULL)",
         "SELECT inet_server_port()",
         "SELECT age(datfrozenxid) FROM pg_database",
         "CREATE VIEW lock_list AS SELECT mode FROM pg_locks",
