@@ -22,6 +22,7 @@ import io.kiloshard.proxy.ddl.AnalysisUpgrade;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
 import io.kiloshard.proxy.ddl.MembershipService;
+import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.proxy.frontend.SqlListener;
@@ -79,9 +80,10 @@ public final class ProxyServer implements AutoCloseable {
         notice -> view.expectRestart(notice.shardIds()));
 
     RpcSecurity security = RpcSecurity.from(config);
+    var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
     controlClient = new ControlClient(security);
     var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
-    Map<EventLoop, SessionServices> services = createServices(config, group, view, security, slots);
+    Map<EventLoop, SessionServices> services = createServices(config, group, view, security, schemaCleaner, slots);
     ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
@@ -97,6 +99,7 @@ public final class ProxyServer implements AutoCloseable {
         catalog.thenCompose(
             _ -> AnalysisUpgrade.upgradeCatalog(new OwnerSession(config, shardClient)));
     metrics.setReadinessCheck(analysis::isDone);
+    catalog.thenRun(() -> schemaCleaner.dropOrphanedSchemas(shardClient));
     catalog.thenRun(() -> IndexService.upgradeIndexes(new OwnerSession(config, shardClient)));
   }
 
@@ -122,7 +125,11 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   private static Map<EventLoop, SessionServices> createServices(
-      ClusterConfig config, EventLoopGroup group, ClusterView view, RpcSecurity security, ReplicationSlots slots) {
+      ClusterConfig config,
+      EventLoopGroup group,
+      ClusterView view,
+      RpcSecurity security,
+      TemporarySchemaCleaner schemaCleaner, ReplicationSlots slots) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
@@ -137,6 +144,7 @@ public final class ProxyServer implements AutoCloseable {
               new IdClient(loop, config),
               queryEngine,
               ddlEngine,
+              schemaCleaner,
               settingResolver,
               slots,
               resultMemory));

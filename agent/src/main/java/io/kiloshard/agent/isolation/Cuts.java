@@ -1,19 +1,21 @@
 package io.kiloshard.agent.isolation;
 
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.ShardRequest.RetainSnapshot;
 import io.kiloshard.core.shard.TableSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cuts of one shard and the commits that they hold. A commit waits only for cuts that were
  * reserved before it arrived, so overlapping cuts cannot starve it.
  */
-final class Cuts {
+public final class Cuts {
   private static final CompletableFuture<Void> RELEASED = CompletableFuture.allOf();
 
   private record HeldCommit(
@@ -33,7 +35,48 @@ final class Cuts {
     return cutsById.get(cutId);
   }
 
-  boolean hasTransactionCut() {
+  /**
+   * Registers a retained snapshot, which holds no commit. Statements can read it after {@link
+   * Cut#adoptSnapshot}.
+   */
+  public Cut createRetention(RetainSnapshot request, Object origin) {
+    Cut cut =
+        createCut(
+            new ReserveCut(
+                request.shardId(),
+                request.cutId(),
+                TableSet.ALL,
+                /* holdsAllCommits= */ request.isForTransaction(),
+                /* ordersAllCommits= */ false,
+                /* exportsSnapshot= */ true,
+                /* timeoutMillis= */ 0,
+                /* isSerializable= */ false,
+                /* isDeferrable= */ false),
+            origin);
+    cut.endHold();
+    return cut;
+  }
+
+  /**
+   * Called once the transaction of {@code cutId} has imported its snapshot. A running CREATE INDEX
+   * CONCURRENTLY may wait only for the exporter, and would then omit rows that the importer sees.
+   */
+  public void recordImport(long cutId, BooleanSupplier mayBuildIndex) {
+    Cut cut = findCut(cutId);
+    if (cut != null
+        && cut.lease != null
+        && cut.request.isSerializable()
+        && !mayBuildIndex.getAsBoolean()) {
+      cut.lease.endExport();
+    }
+  }
+
+  public boolean hasCut(long cutId) {
+    return cutsById.containsKey(cutId);
+  }
+
+  /** Whether a transaction would lose its snapshot if the server stopped. */
+  public boolean hasTransactionCut() {
     return cutsById.values().stream().anyMatch(cut -> isForTransaction(cut.request));
   }
 
@@ -68,7 +111,7 @@ final class Cuts {
     }
   }
 
-  void releaseCut(Cut cut) {
+  public void releaseCut(Cut cut) {
     if (!cut.isReleased) {
       cut.isReleased = true;
       cutsById.remove(cut.request.cutId());
@@ -79,7 +122,8 @@ final class Cuts {
     }
   }
 
-  void releaseCuts(Object origin) {
+  /** Releases the cuts of a connection that has closed. */
+  public void releaseCuts(Object origin) {
     cutsById.values().stream()
         .filter(cut -> cut.origin.equals(origin))
         .toList()

@@ -116,7 +116,7 @@ public final class ChangeLogService {
   private Long startLog(Start request) throws InterruptedException {
     ShardCapture capture = getCapture(request.shardId());
     capture.startCapture();
-    return capture.awaitLog(POLL_TIMEOUT) ? capture.observeTimestamp(request.timestamp()) : 0;
+    return capture.awaitReplicatedLog(POLL_TIMEOUT) ? capture.observeTimestamp(request.timestamp()) : 0;
   }
 
   private Set<Integer> listLogs(int shardId) throws SQLException {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.stream;
 
+import io.kiloshard.core.replication.Replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.agent.ownership.Ownership;
@@ -29,7 +30,7 @@ import org.postgresql.core.BaseConnection;
  */
 final class DecodingSlot implements AutoCloseable {
   /** Each log has a slot of its own name, so that a former primary's slot is never used for it. */
-  static final String NAME_PREFIX = "kiloshard_changes_";
+  static final String NAME_PREFIX = Replication.CHANGE_SLOT_PREFIX;
 
   private static final int DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
 
@@ -110,16 +111,16 @@ final class DecodingSlot implements AutoCloseable {
         Lsn.format(lsn));
   }
 
-  /** Fails while the process of an earlier session still uses a slot. */
-  static void dropSlots(Connection connection) throws SQLException {
+  /** Drops the slots of all logs but the one named {@code keptName}. */
+  static void dropSlots(Connection connection, String keptName) throws SQLException {
     Queries.execute(
         connection,
         """
-        SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE starts_with(slot_name, ?);
-        SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, ?)
+        SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE starts_with(slot_name, ?) AND slot_name <> ?;
+        SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, ?) AND slot_name <> ?
         """,
-        NAME_PREFIX,
-        NAME_PREFIX);
+        NAME_PREFIX, keptName,
+        NAME_PREFIX, keptName);
   }
 
   /** Blocks until the next {@code pgoutput} message. */

@@ -19,7 +19,7 @@ final class LogWriter implements AutoCloseable {
   private static final int CHUNK_BYTES = 256 << 10;
 
   /** Without changes, a checkpoint only releases WAL. */
-  private static final long IDLE_CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long IDLE_CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Learns how far the log is complete. */
   interface Listener {
@@ -44,16 +44,18 @@ final class LogWriter implements AutoCloseable {
   private final ChangeLogStore store;
   private final DecodingSlot slot;
   private final ChangeSequencer sequencer;
+  private final StandbySlots standbys;
   private final Listener listener;
   private Checkpoint storedCheckpoint;
   private long checkpointNanos = Environment.getNanos();
   private long addedBytes;
 
-  LogWriter(ShardRuntime runtime, Connection connection, OwnLog log, Listener listener)
+  LogWriter(ShardRuntime runtime, Connection connection, OwnLog log, StandbySlots standbys, Listener listener)
       throws SQLException {
     this.runtime = runtime;
     this.connection = connection;
     this.listener = listener;
+    this.standbys = standbys;
     store = new ChangeLogStore(connection);
     storedCheckpoint = log.checkpoint();
     sequencer =
@@ -118,7 +120,10 @@ final class LogWriter implements AutoCloseable {
     if (storesCheckpoint) {
       storedCheckpoint = checkpoint;
       checkpointNanos = Environment.getNanos();
-      slot.confirmPosition(checkpoint.lsn());
+      long releasedLsn = standbys.recordCheckpoint(checkpoint.lsn());
+      if (releasedLsn != 0) {
+        slot.confirmPosition(releasedLsn);
+      }
     }
   }
 

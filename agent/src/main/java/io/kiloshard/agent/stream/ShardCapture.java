@@ -37,6 +37,7 @@ final class ShardCapture implements LogWriter.Listener {
   private long requestCount;
 
   private boolean hasLog;
+  private boolean areStandbysReady;
   private long watermark;
   private Set<Integer> memberIds = Set.of();
 
@@ -58,6 +59,11 @@ final class ShardCapture implements LogWriter.Listener {
   /** Returns whether the log exists, and will have every commit above the shard's clock. */
   synchronized boolean awaitLog(Duration timeout) throws InterruptedException {
     return awaitCondition(() -> hasLog, timeout);
+  }
+
+  /** As {@link #awaitLog}, and the promotable standbys have had the chance to get its slot. */
+  synchronized boolean awaitReplicatedLog(Duration timeout) throws InterruptedException {
+    return awaitCondition(() -> hasLog && areStandbysReady, timeout);
   }
 
   /** Returns the watermark, which exceeds {@code known} unless {@code timeout} has passed. */
@@ -103,6 +109,12 @@ final class ShardCapture implements LogWriter.Listener {
 
   private synchronized void setHasLog(boolean value) {
     hasLog = value;
+    areStandbysReady &= value;
+    notifyAll();
+  }
+
+  private synchronized void recordStandbysReady() {
+    areStandbysReady = true;
     notifyAll();
   }
 
@@ -130,7 +142,8 @@ final class ShardCapture implements LogWriter.Listener {
             writeLog(store, log);
           } else {
             store.deleteLogs();
-            DecodingSlot.dropSlots(connection);
+            DecodingSlot.dropSlots(connection, "");
+            StandbySlots.dropSlots(runtime);
             retention.measureBytes(store);
             if (tryStop(seenRequestCount)) {
               return;
@@ -158,7 +171,7 @@ final class ShardCapture implements LogWriter.Listener {
         && DecodingSlot.canResume(store.connection(), log.slotName(), log.checkpoint().lsn())) {
       return log;
     }
-    DecodingSlot.dropSlots(store.connection());
+    DecodingSlot.dropSlots(store.connection(), "");
     String slotName = DecodingSlot.NAME_PREFIX + Environment.getRandom().nextLong(Long.MAX_VALUE);
     DecodingSlot.Origin origin = DecodingSlot.createSlot(runtime, slotName);
     // Every commit before the slot's consistent point has an earlier timestamp.
@@ -181,7 +194,8 @@ final class ShardCapture implements LogWriter.Listener {
   private void writeLog(ChangeLogStore store, OwnLog log)
       throws SQLException, InterruptedException {
     retention.measureBytes(store);
-    try (var writer = new LogWriter(runtime, store.connection(), log, this)) {
+    try (var standbys = new StandbySlots(runtime, log, this::recordStandbysReady);
+        var writer = new LogWriter(runtime, store.connection(), log, standbys, this)) {
       setHasLog(true);
       long trimNanos = Environment.getNanos();
       while (true) {

@@ -262,23 +262,11 @@ final class NodeSession implements AutoCloseable {
     executeCommand("SELECT pg_reload_conf()");
   }
 
-  /** SQL has no shutdown command, so a program in the data directory signals the postmaster. */
   void requestRestart(RestartRequest request) {
-    String program =
-        "cat > %1$s.tmp && mv %1$s.tmp %1$s && kill -INT $(head -n 1 postmaster.pid)"
-            .formatted(RestartRequest.FILE_NAME);
-    String json = new String(Json.encode(request), StandardCharsets.UTF_8);
     try {
-      executeStatement(
-          "COPY (SELECT "
-              + SqlText.quoteLiteral(json)
-              + ") TO PROGRAM "
-              + SqlText.quoteLiteral(program));
+      request.sendTo(connection);
     } catch (SQLException e) {
-      // The shutdown usually ends the session before the command returns.
-      if (!String.valueOf(e.getSQLState()).matches("57P01|08...|38000")) {
-        throw closeAfterFailure(e);
-      }
+      throw closeAfterFailure(e);
     }
     close();
   }

@@ -169,7 +169,7 @@ final class ReplicationProtocol {
                     command.name(),
                     Lsn.format(lsn),
                     action == SnapshotAction.EXPORT
-                        ? SlotSnapshots.formatName(Lsn.toTimestamp(lsn))
+                        ? slots.formatSnapshotName(Lsn.toTimestamp(lsn))
                         : null,
                     "pgoutput"));
   }

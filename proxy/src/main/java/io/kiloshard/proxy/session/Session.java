@@ -44,6 +44,7 @@ public final class Session implements QueryContext {
   private final UserTypes userTypes = new UserTypes();
   private final KnownOids knownOids;
   private final CatalogConfirmations confirmations = new CatalogConfirmations();
+  private final TemporaryRelations temporaryRelations = new TemporaryRelations(this);
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
   private final ResultMemory.Account memoryAccount;
@@ -51,6 +52,7 @@ public final class Session implements QueryContext {
 
   private long fetchSize = ALL_ROWS;
   private boolean isFirstMessageOfTransaction;
+  private boolean isChangingMaterializedView;
 
   /** Zero until a statement of the current protocol message needs it. */
   private long statementStartMicros;
@@ -203,6 +205,7 @@ public final class Session implements QueryContext {
     memoryAccount.close();
     gateway.rollback();
     advisoryLocks.releaseAll();
+    temporaryRelations.close();
     services.shardClient().getLoadShedder().addSessions(-1);
   }
 
@@ -235,7 +238,8 @@ public final class Session implements QueryContext {
   @Override
   public SessionSettings getSettings() {
     SessionSettings shardSettings =
-        settings.getCurrentValues().getShardSettings(transaction.isReadOnly());
+        temporaryRelations.extendSettings(
+            settings.getCurrentValues().getShardSettings(transaction.isReadOnly()));
     return transaction.awaitsSafeSnapshot()
         ? shardSettings.withValues(Map.of(SettingPolicy.DEFAULT_DEFERRABLE, "on"))
         : shardSettings;
@@ -248,7 +252,22 @@ public final class Session implements QueryContext {
 
   @Override
   public List<String> getSearchPath() {
-    return searchPath.getSchemas();
+    return temporaryRelations.extendSearchPath(searchPath.getSchemas());
+  }
+
+  /** Returns the SQL of {@code text} with the values and names that only this session knows. */
+  String resolveNames(StatementText text) {
+    return temporaryRelations.resolveNames(SettingCalls.supplyValues(this, text));
+  }
+
+  @Override
+  public boolean mayChangeMaterializedViews() {
+    return isChangingMaterializedView
+        || "off".equals(getSettingValues().findValue("check_function_bodies"));
+  }
+
+  void setChangingMaterializedView(boolean isChanging) {
+    isChangingMaterializedView = isChanging;
   }
 
   boolean isSearchPathResolved() {
@@ -359,7 +378,8 @@ public final class Session implements QueryContext {
             _ ->
                 transaction.isReadOnly() && !gateway.listShardsWithDeferredEvents().isEmpty()
                     ? runStatement(gateway::fireDeferredEvents)
-                    : CompletableFuture.completedFuture(null));
+                    : CompletableFuture.completedFuture(null))
+        .thenCompose(_ -> temporaryRelations.prepareCommit());
   }
 
   /** A deferred trigger runs with the settings of its shard's last statement. */
@@ -413,6 +433,10 @@ public final class Session implements QueryContext {
 
   KnownOids getKnownOids() {
     return knownOids;
+  }
+
+  TemporaryRelations getTemporaryRelations() {
+    return temporaryRelations;
   }
 
   AdvisoryLocks getAdvisoryLocks() {

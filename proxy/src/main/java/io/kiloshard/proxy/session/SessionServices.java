@@ -3,6 +3,7 @@ package io.kiloshard.proxy.session;
 import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.ddl.DdlEngine;
+import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -13,6 +14,7 @@ public record SessionServices(
     IdClient idClient,
     QueryEngine queryEngine,
     DdlEngine ddlEngine,
+    TemporarySchemaCleaner temporarySchemaCleaner,
     SettingResolver settingResolver,
     ReplicationSlots slots,
     ResultMemory resultMemory) {}

@@ -195,6 +195,24 @@ public final class TransactionBlock {
     };
   }
 
+  /** Throws unless the transaction can still import a snapshot. */
+  void checkSnapshotImport(String commandName) {
+    if (!isExplicit() || getIsolation() != Isolation.REPEATABLE_READ) {
+      throw SqlException.unsupported(
+          commandName + " needs a transaction block at isolation level repeatable read",
+          "Start it with BEGIN ISOLATION LEVEL REPEATABLE READ.");
+    }
+    if (hasRunQuery || !savepoints.isEmpty()) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION, commandName + " must be called before any query");
+    }
+  }
+
+  CompletableFuture<?> importSnapshot(long timestamp) {
+    hasRunQuery = true;
+    return gateway.importSnapshot(timestamp);
+  }
+
   String getIsolationLevel() {
     return isolationLevel;
   }

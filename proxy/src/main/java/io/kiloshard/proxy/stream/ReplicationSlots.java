@@ -59,6 +59,25 @@ public final class ReplicationSlots {
     return HexFormat.fromHexDigitsToLong(config.deriveSecret("system-identifier"), 0, 15);
   }
 
+  /**
+   * Returns the name of the snapshot at {@code timestamp}. It is signed, because a shard that
+   * retains a timestamp raises its clock to it. Does not block.
+   */
+  public String formatSnapshotName(long timestamp) {
+    return "%016x-%s".formatted(timestamp, config.deriveSecret("snapshot:" + timestamp).substring(0, 16));
+  }
+
+  /** Does not block. */
+  public long parseSnapshotName(String name) {
+    long timestamp = name.matches("[0-9a-f]{16}-.*") ? HexFormat.fromHexDigitsToLong(name, 0, 16) : 0;
+    if (!formatSnapshotName(timestamp).equals(name)) {
+      throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"" + name + "\"")
+          .withHint("Only CREATE_REPLICATION_SLOT exports a snapshot.");
+    }
+    return timestamp;
+  }
+
   /** Returns a position after every acknowledged commit. */
   public long readCurrentLsn() {
     return Lsn.ofEnd(logs.readCurrentTimestamp());

@@ -96,10 +96,14 @@ public final class Transaction {
         : new TransactionSnapshot(client, isolation);
   }
 
+  public CompletableFuture<?> importSnapshot(long timestamp) {
+    return Objects.requireNonNull(snapshot).importSnapshot(timestamp);
+  }
+
   public CompletableFuture<?> takeSnapshot(SessionSettings currentSettings) {
     return snapshot == null
         ? CompletableFuture.allOf()
-        : snapshot.takeCut(isDeferrable(currentSettings));
+        : snapshot.takeSnapshot(isDeferrable(currentSettings));
   }
 
   private static boolean isDeferrable(SessionSettings currentSettings) {
@@ -176,7 +180,7 @@ public final class Transaction {
     }
     if (newIsolation != isolation) {
       if (snapshot != null) {
-        snapshot.release(0);
+        snapshot.release();
       }
       isolation = newIsolation;
       snapshot = createSnapshot();
@@ -713,7 +717,7 @@ public final class Transaction {
   private void markEnded() {
     ended = true;
     if (snapshot != null) {
-      snapshot.release(participants.size());
+      snapshot.release();
     }
   }
 

@@ -14,6 +14,7 @@ public sealed interface PlanNode
         BindLiteralsNode,
         BindStreamNode,
         BindValueNode,
+        CheckRefreshNode,
         CheckTimeTextNode,
         CheckViewsNode,
         ChooseExchangeNode,

@@ -41,6 +41,7 @@ final class LedgerFollower implements AutoCloseable {
 
   /** Follows the slot, through the next proxy after each error other than the slot's loss. */
   void startFollowing() {
+    isStopped = false;
     thread = Thread.ofPlatform().start(this::followSlot);
   }
 
