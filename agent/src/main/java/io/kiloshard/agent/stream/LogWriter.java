@@ -101,7 +101,7 @@ final class LogWriter implements AutoCloseable {
               .awaitCommitsUpTo(timestamp, Footprint.ALL)
               .thenCombine(
                   isolation.ceiling.awaitCoverage(timestamp),
-                  (isResolved, _) -> isResolved ? timestamp : 0);
+                  (unresolved, _) -> unresolved.isEmpty() ? timestamp : 0);
         });
   }
 
