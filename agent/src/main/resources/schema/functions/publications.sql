@@ -21,8 +21,12 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT c.oid, entry
     FROM kiloshard.catalog, jsonb_array_elements(document::jsonb -> 'tables') entry
     JOIN pg_namespace n ON nspname = (entry #>> '{name,schema}')::name
-    JOIN pg_class c ON relname = (entry #>> '{name,name}')::name AND relnamespace = n.oid
-   WHERE nspname !~ '^kiloshard_(claims$|temporary_)' AND relname !~ '^kiloshard_index_'
+    JOIN pg_class c ON c.relname = (entry #>> '{name,name}')::name AND c.relnamespace = n.oid
+   WHERE nspname !~ '^kiloshard_(claims$|temporary_)' AND c.relname !~ '^kiloshard_index_'
+     -- See MaterializedViews, which replaces a long name by a UUID from its MD5 hash.
+     AND NOT EXISTS (SELECT FROM pg_class v
+                      WHERE v.relnamespace = n.oid AND v.relname ~ '^kiloshard_(query|empty)_'
+                        AND (substr(v.relname, 17) = c.relname OR right(v.relname, 12) = right(md5(c.relname), 12)))
 $$;
 
 -- A StreamSchema.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Recognizes transaction, setting, prepared-statement and cursor commands. */
 public final class CommandParser {
   static final String NOTIFY_HINT =
-      "Poll an outbox table, and delete each row that has been delivered. IDs are not in commit order, so polling above the last ID skips rows.";
+      "Read the change stream with logical replication, or poll an outbox table and delete each delivered row. IDs are not in commit order, so polling above the last ID skips rows.";
 
   private CommandParser() {}
 

@@ -67,8 +67,10 @@ public final class InternalObjects {
         "pg_class.relname pg_tables.tablename pg_indexes.indexname"
             + " pg_trigger.tgname triggers.trigger_name");
     addConditions("<> 'kiloshard_moves'", "pg_publication.pubname pg_publication_tables.pubname");
-    addConditions(schemaName, "pg_publication_tables.schemaname");
-    addConditions(relationName, "pg_publication_tables.tablename");
+    addConditions(
+        "|| '.' || @.tablename IN (SELECT (entry #>> '{name,schema}') || '.' || (entry #>> '{name,name}')"
+            + " FROM kiloshard.list_publishable_tables())",
+        "pg_publication_tables.schemaname");
     for (String view : "pg_tables pg_views pg_indexes pg_sequences".split(" ", -1)) {
       addConditions(schemaName, view + ".schemaname");
     }

@@ -108,6 +108,8 @@ class ChangeStreamTest {
         "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, city int NOT NULL) WITH (shard_key = 'id')",
         "CREATE INDEX ON users (city, id) WITH (global = true)",
         "INSERT INTO regions VALUES (1)",
+        "CREATE MATERIALIZED VIEW region_count AS SELECT count(*) FROM regions",
+        "CREATE TEMPORARY TABLE scratch AS SELECT 1 AS one",
         "INSERT INTO notes VALUES ('a')",
         "INSERT INTO users VALUES (1, 'a@example.com', 7)");
     for (int bucket : List.of(Buckets.hashInteger(1) & Buckets.MASK, Buckets.HOME_BUCKET)) {
@@ -116,6 +118,8 @@ class ChangeStreamTest {
     }
     executeSql(connection, "UPDATE users SET email = 'b@example.com' WHERE id = 1", "DELETE FROM notes");
 
+    assertThat(queryString(connection, "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables"))
+        .isEqualTo("notes orders regions users");
     assertThat(readChanges()).containsExactly("INSERT regions {id=1}");
     assertThat(readChanges()).containsExactly("INSERT notes {body=a}");
     assertThat(readChanges()).containsExactly("INSERT users {id=1, email=a@example.com, city=7}");
