@@ -2,6 +2,7 @@ package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -62,6 +63,11 @@ public interface ShardGateway extends ScatterGateway {
   /** Returns the shard that owns {@code bucket} by the routing table, which can be out of date. */
   int findOwner(int bucket);
 
+  /** Returns the number of agents with a primary shard, by the routing table. */
+  int countAgents();
+
+  ExchangeLimits getExchangeLimits();
+
   /** Runs a statement on the owner of one bucket. */
   CompletableFuture<Result> execute(int bucket, ShardCall call);
 
@@ -99,6 +105,9 @@ public interface ShardGateway extends ScatterGateway {
 
   /** Declares that another call will follow the next one, so that agents delay both less. */
   void expectMoreRounds();
+
+  /** Declares that the statement selects rows again after its next queries, which may be slow. */
+  void expectLaterQueries();
 
   /** Whether the attempt's queries can show an earlier state than its other calls. */
   boolean readsAtTimestamp();

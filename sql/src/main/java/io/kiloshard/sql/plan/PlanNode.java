@@ -34,6 +34,7 @@ public sealed interface PlanNode
         LookupJoinNode,
         ModifyNode,
         ModifyReferenceNode,
+        RecursiveLookupNode,
         ResolveTimesNode,
         RetryInPlaceNode,
         RouteNode,

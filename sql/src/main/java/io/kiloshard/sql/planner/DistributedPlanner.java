@@ -25,6 +25,7 @@ import io.kiloshard.sql.plan.ChooseExchangeNode;
 import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.LimitNode;
+import io.kiloshard.sql.plan.PartitionFilter;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.PrunePageNode;
@@ -85,7 +86,9 @@ final class DistributedPlanner {
                 .parseText(sql, description.parameterTypes())
                 .getAnalysis();
     PlanNode root = planSteps(analysis, description, context);
-    return root instanceof LimitNode page ? prunePage(analysis, description, context, page) : root;
+    return root instanceof LimitNode page
+        ? prunePage(analysis, description, context, page)
+        : RecursiveLookupPlanner.addLookup(analysis, description.parameterTypes(), context, root);
   }
 
   /** Pruning pays only if a shard does more for a row of the page than read it. */
@@ -140,12 +143,13 @@ final class DistributedPlanner {
                 : List.of(planner.planModification());
     CacheablePage page = CacheablePagePlanner.planPage(analysis, description.parameterTypes());
     BitSet singleUseParameters = PlanLowering.findSingleUseParameters(analysis);
+    PartitionFilter partition = CacheablePagePlanner.findPartitionFilter(analysis);
     boolean allowsExchange = allowsExchange(analysis);
     List<PlanNode> trees =
         plans.stream()
             .map(
                 plan ->
-                    new PlanLowering(plan.parameterTypes(), singleUseParameters, context)
+                    new PlanLowering(plan.parameterTypes(), singleUseParameters, partition, context)
                         .createTree(allowsExchange ? plan.withoutCombiners() : plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
@@ -221,7 +225,8 @@ final class DistributedPlanner {
     QueryPlanner planner = createPlanner(false);
     planner.keepSubqueriesInPlace();
     DistributedPlan plan = finishQuery(planner, planner.planOnOneShard(root), null);
-    return new PlanLowering(plan.parameterTypes(), new BitSet(), context).createTree(plan, null);
+    return new PlanLowering(plan.parameterTypes(), new BitSet(), null, context)
+        .createTree(plan, null);
   }
 
   private static boolean needsTransaction(DistributedPlan plan) {
