@@ -1,6 +1,5 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.stream.ChangeLogService;
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -18,6 +17,7 @@ import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
+import io.kiloshard.agent.stream.ChangeLogService;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;

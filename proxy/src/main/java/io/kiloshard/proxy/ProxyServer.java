@@ -1,6 +1,5 @@
 package io.kiloshard.proxy;
 
-import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -30,6 +29,7 @@ import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
+import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -83,7 +83,8 @@ public final class ProxyServer implements AutoCloseable {
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
     controlClient = new ControlClient(security);
     var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
-    Map<EventLoop, SessionServices> services = createServices(config, group, view, security, schemaCleaner, slots);
+    Map<EventLoop, SessionServices> services =
+        createServices(config, group, view, security, schemaCleaner, slots);
     ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
@@ -129,7 +130,8 @@ public final class ProxyServer implements AutoCloseable {
       EventLoopGroup group,
       ClusterView view,
       RpcSecurity security,
-      TemporarySchemaCleaner schemaCleaner, ReplicationSlots slots) {
+      TemporarySchemaCleaner schemaCleaner,
+      ReplicationSlots slots) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);

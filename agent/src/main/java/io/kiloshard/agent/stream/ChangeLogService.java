@@ -116,7 +116,9 @@ public final class ChangeLogService {
   private Long startLog(Start request) throws InterruptedException {
     ShardCapture capture = getCapture(request.shardId());
     capture.startCapture();
-    return capture.awaitReplicatedLog(POLL_TIMEOUT) ? capture.observeTimestamp(request.timestamp()) : 0;
+    return capture.awaitReplicatedLog(POLL_TIMEOUT)
+        ? capture.observeTimestamp(request.timestamp())
+        : 0;
   }
 
   private Set<Integer> listLogs(int shardId) throws SQLException {
@@ -156,7 +158,8 @@ public final class ChangeLogService {
     if (request.cursor().compareTo(start.cursor()) < 0) {
       return new Page(List.of(), 0, Set.of(), start.reason());
     }
-    long lastTimestamp = range.chunks().isEmpty() ? 0 : range.chunks().getLast().cursor().timestamp();
+    long lastTimestamp =
+        range.chunks().isEmpty() ? 0 : range.chunks().getLast().cursor().timestamp();
     return new Page(
         range.chunks(),
         range.isLast() ? Math.max(watermark, lastTimestamp) : lastTimestamp - 1,
@@ -194,7 +197,8 @@ public final class ChangeLogService {
           .call(
               agent.getAgentAddress(heirShardId),
               ChangeLogCalls.RECEIVE_METHOD,
-              new Transfer(heirShardId, logId, range.chunks(), range.isLast() ? range.start() : null),
+              new Transfer(
+                  heirShardId, logId, range.chunks(), range.isLast() ? range.start() : null),
               Empty.class);
       if (range.isLast()) {
         return;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.stream;
 
-import io.kiloshard.core.replication.Replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.agent.ownership.Ownership;
@@ -8,6 +7,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.stream.Lsn;
 import io.kiloshard.replication.TransferSettings;
@@ -119,8 +119,10 @@ final class DecodingSlot implements AutoCloseable {
         SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE starts_with(slot_name, ?) AND slot_name <> ?;
         SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, ?) AND slot_name <> ?
         """,
-        NAME_PREFIX, keptName,
-        NAME_PREFIX, keptName);
+        NAME_PREFIX,
+        keptName,
+        NAME_PREFIX,
+        keptName);
   }
 
   /** Blocks until the next {@code pgoutput} message. */

@@ -50,7 +50,12 @@ final class LogWriter implements AutoCloseable {
   private long checkpointNanos = Environment.getNanos();
   private long addedBytes;
 
-  LogWriter(ShardRuntime runtime, Connection connection, OwnLog log, StandbySlots standbys, Listener listener)
+  LogWriter(
+      ShardRuntime runtime,
+      Connection connection,
+      OwnLog log,
+      StandbySlots standbys,
+      Listener listener)
       throws SQLException {
     this.runtime = runtime;
     this.connection = connection;

@@ -210,7 +210,9 @@ final class ShardCapture implements LogWriter.Listener {
         }
         // A stream waits for all shards, so those of one host log their watermarks together.
         long nextNanos =
-            startNanos - Math.floorMod(startNanos, WATERMARK_INTERVAL_NANOS) + WATERMARK_INTERVAL_NANOS;
+            startNanos
+                - Math.floorMod(startNanos, WATERMARK_INTERVAL_NANOS)
+                + WATERMARK_INTERVAL_NANOS;
         TimeUnit.NANOSECONDS.sleep(nextNanos - Environment.getNanos());
       }
     } finally {

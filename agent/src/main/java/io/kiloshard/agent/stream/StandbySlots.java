@@ -93,7 +93,11 @@ final class StandbySlots implements AutoCloseable {
 
   private static List<ShardNode> listStandbys(ShardRuntime runtime) {
     ShardInfo shard =
-        runtime.getAgent().getRoutingTable().findShard(runtime.getShardId()).orElse(runtime.getInfo());
+        runtime
+            .getAgent()
+            .getRoutingTable()
+            .findShard(runtime.getShardId())
+            .orElse(runtime.getInfo());
     return shard.nodes().stream()
         .filter(node -> !node.name().equals(runtime.getInfo().primary()))
         .toList();
@@ -208,7 +212,8 @@ final class StandbySlots implements AutoCloseable {
             });
     try {
       Queries.execute(standby, "SET statement_timeout = " + REPAIR_TIMEOUT.toMillis());
-      Queries.execute(standby, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", slotName);
+      Queries.execute(
+          standby, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", slotName);
     } finally {
       logger.interrupt();
     }

@@ -24,8 +24,8 @@ record SlotFiles(PostgresInstallation installation, Path dataDirectory) {
   private static final int TIMEOUT_SECONDS = 5;
 
   /**
-   * The slot's state is read before the snapshots, so those include the one at its restart position.
-   * Without it, decoding would skip the commits until it had built another.
+   * The slot's state is read before the snapshots, so those include the one at its restart
+   * position. Without it, decoding would skip the commits until it had built another.
    */
   private static final String SELECT_STATE =
       """
@@ -55,11 +55,13 @@ record SlotFiles(PostgresInstallation installation, Path dataDirectory) {
   }
 
   /**
-   * Copies the slot of the primary's change log, if it has one. PostgreSQL 15 cannot create a logical
-   * slot on a standby, but loads one at its start. After a failure, the primary's agent asks again.
+   * Copies the slot of the primary's change log, if it has one. PostgreSQL 15 cannot create a
+   * logical slot on a standby, but loads one at its start. After a failure, the primary's agent
+   * asks again.
    */
   void tryCopyChangeSlot(ClusterConfig config, Address primary) {
-    try (Connection connection = SuperuserConnections.openConnection(config, primary, TIMEOUT_SECONDS);
+    try (Connection connection =
+            SuperuserConnections.openConnection(config, primary, TIMEOUT_SECONDS);
         PreparedStatement query = connection.prepareStatement(SELECT_STATE)) {
       query.setString(1, Replication.CHANGE_SLOT_PREFIX);
       ResultSet slot = query.executeQuery();

@@ -1,6 +1,5 @@
 package io.kiloshard.controller.shard;
 
-import io.kiloshard.core.stream.ChangeLogCalls;
 import io.kiloshard.controller.backup.BackupSlots;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
@@ -20,6 +19,7 @@ import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.InitializeShard;
 import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.stream.ChangeLogCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

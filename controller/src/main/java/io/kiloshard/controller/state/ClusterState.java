@@ -1,14 +1,14 @@
 package io.kiloshard.controller.state;
 
-import io.kiloshard.metadata.Versioned;
-import io.kiloshard.core.stream.SlotRegistry;
 import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.stream.SlotRegistry;
 import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.metadata.Versioned;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.kiloshard.controller.status;
 
-import io.kiloshard.core.stream.SlotStatus;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.shard.OldTransactions;
+import io.kiloshard.core.stream.SlotStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

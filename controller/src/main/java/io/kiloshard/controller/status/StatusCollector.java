@@ -65,7 +65,8 @@ public final class StatusCollector {
         state.getCachedJobErrors(),
         listTransactions(table),
         listOldTransactions(table),
-        (isConnected ? state.readSlots() : state.getCachedSlots()).describeSlots(System.currentTimeMillis()),
+        (isConnected ? state.readSlots() : state.getCachedSlots())
+            .describeSlots(System.currentTimeMillis()),
         listSlowMachines(table));
   }
 

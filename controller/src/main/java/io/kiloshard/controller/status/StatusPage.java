@@ -1,8 +1,5 @@
 package io.kiloshard.controller.status;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import io.kiloshard.core.stream.SlotStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.controller.state.AgentClient;
@@ -11,6 +8,7 @@ import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.stream.SlotStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -19,6 +17,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The read-only status page, its JSON sources and the controller's gauges. */
 public final class StatusPage {

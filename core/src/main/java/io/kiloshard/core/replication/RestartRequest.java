@@ -1,12 +1,12 @@
 package io.kiloshard.core.replication;
 
 import io.kiloshard.core.catalog.SqlText;
-import java.nio.charset.StandardCharsets;
-import java.sql.Statement;
-import java.sql.SQLException;
-import java.sql.Connection;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.Address;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 
 /**
  * Tells a shard node's launcher to start it again as a standby of {@code primary}. The controller

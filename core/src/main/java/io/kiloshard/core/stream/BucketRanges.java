@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 
 /** The value of a publication's option {@code buckets}, such as {@code 0-63,128}. */
 public final class BucketRanges {
-  private static final Pattern RANGE = Pattern.compile("\\s*(\\d{1,4})\\s*(?:-\\s*(\\d{1,4})\\s*)?");
+  private static final Pattern RANGE =
+      Pattern.compile("\\s*(\\d{1,4})\\s*(?:-\\s*(\\d{1,4})\\s*)?");
 
   private BucketRanges() {}
 

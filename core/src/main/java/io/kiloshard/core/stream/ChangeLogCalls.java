@@ -46,7 +46,9 @@ public final class ChangeLogCalls {
     private static final Comparator<Cursor> ORDER =
         Comparator.comparingLong(Cursor::timestamp).thenComparingInt(Cursor::number);
 
-    /** Returns the cursor that precedes exactly the chunks with a change above {@code timestamp}. */
+    /**
+     * Returns the cursor that precedes exactly the chunks with a change above {@code timestamp}.
+     */
     public static Cursor after(long timestamp) {
       return new Cursor(timestamp, Integer.MAX_VALUE);
     }

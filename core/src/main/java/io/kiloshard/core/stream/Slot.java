@@ -24,7 +24,8 @@ public record Slot(
   private static final long ABANDONMENT_MILLIS = 60_000;
 
   /**
-   * The connection that uses a slot. No position depends on its exclusivity, so wall clocks suffice.
+   * The connection that uses a slot. No position depends on its exclusivity, so wall clocks
+   * suffice.
    *
    * @param id unique to the connection
    */

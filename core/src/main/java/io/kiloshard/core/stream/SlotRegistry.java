@@ -1,12 +1,12 @@
 package io.kiloshard.core.stream;
 
-import java.util.concurrent.TimeUnit;
-import java.time.Instant;
-import java.util.function.Predicate;
-import java.util.Comparator;
 import io.kiloshard.core.json.Json;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -19,7 +19,9 @@ import java.util.stream.Stream;
 public record SlotRegistry(int formatVersion, long clockOriginMillis, List<Slot> slots) {
   public static final String RECORD_PATH = "replication-slots";
   private static final int FORMAT_VERSION = 1;
-  public static final SlotRegistry EMPTY = new SlotRegistry(FORMAT_VERSION, Instant.parse("2025-01-01T00:00:00Z").toEpochMilli(), List.of());
+  public static final SlotRegistry EMPTY =
+      new SlotRegistry(
+          FORMAT_VERSION, Instant.parse("2025-01-01T00:00:00Z").toEpochMilli(), List.of());
   private static final long CLOCK_TOLERANCE_MILLIS = 20;
 
   public SlotRegistry {
@@ -39,7 +41,8 @@ public record SlotRegistry(int formatVersion, long clockOriginMillis, List<Slot>
   }
 
   public List<SlotStatus> describeSlots(long nowMillis) {
-    return SlotStatus.describeSlots(this, TimeUnit.MILLISECONDS.toNanos(nowMillis - clockOriginMillis), nowMillis);
+    return SlotStatus.describeSlots(
+        this, TimeUnit.MILLISECONDS.toNanos(nowMillis - clockOriginMillis), nowMillis);
   }
 
   /** Records that cluster time is {@code timestamp} at {@code nowMillis}. */

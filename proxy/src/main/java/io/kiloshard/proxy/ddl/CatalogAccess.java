@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.sql.ddl.PublicationStatement;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
@@ -19,6 +18,7 @@ import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.ddl.PublicationStatement;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,8 @@ record CatalogAccess(ShardGateway gateway) {
   }
 
   private static ShardCall createCall(String sql, @Nullable String... arguments) {
-    PublicationStatement publication = sql.startsWith(InternalCall.MARKER) ? null : PublicationStatement.parseStatement(sql);
+    PublicationStatement publication =
+        sql.startsWith(InternalCall.MARKER) ? null : PublicationStatement.parseStatement(sql);
     return publication != null
         ? createCall(InternalCall.createSql("change_publication($1)"), publication.script())
         : ShardCall.ofText(Access.DDL, sql, arguments).withWriteScope(WriteScope.EMPTY);
@@ -56,11 +57,13 @@ record CatalogAccess(ShardGateway gateway) {
   /** Runs a client's statement. */
   CompletableFuture<Result> executeChange(int shardId, String sql) {
     PublicationStatement publication = PublicationStatement.parseStatement(sql);
-    return gateway.executeOnShard(
-        shardId,
-        createCall(sql)
-            .withEffects(EscrowRules.declareLocks(sql, gateway.getCatalog(), Effects.UNKNOWN)))
-        .thenApply(result -> publication == null ? result : Result.ofCommand(publication.commandTag()));
+    return gateway
+        .executeOnShard(
+            shardId,
+            createCall(sql)
+                .withEffects(EscrowRules.declareLocks(sql, gateway.getCatalog(), Effects.UNKNOWN)))
+        .thenApply(
+            result -> publication == null ? result : Result.ofCommand(publication.commandTag()));
   }
 
   /** Runs {@code sql} in a savepoint that is then rolled back, and returns its error, if any. */

@@ -138,7 +138,9 @@ final class CatalogBuilder {
   /** Returns statements that give each table the replica identity that bucket moves need. */
   List<String> listIdentityStatements() {
     return after.relations().stream()
-        .filter(relation -> !relation.hasRequiredIdentity(getTable(relation), !neededFullIdentity(relation)))
+        .filter(
+            relation ->
+                !relation.hasRequiredIdentity(getTable(relation), !neededFullIdentity(relation)))
         .map(
             relation ->
                 "ALTER TABLE "

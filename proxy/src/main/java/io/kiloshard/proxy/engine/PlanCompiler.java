@@ -1,10 +1,10 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
 import io.kiloshard.sql.plan.BindLiteralsNode;
+import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.sql.plan.BindValueNode;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.CheckReferenceCopiesNode;

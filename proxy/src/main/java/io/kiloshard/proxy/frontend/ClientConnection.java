@@ -126,7 +126,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     isTerminated = true;
     context.metrics().recordError(reason);
     // A running statement may still commit, and only class 08 means that the outcome is unknown.
-    SqlException error = isBusy && !isStreaming() ? reason.withField('C', SqlState.OUTCOME_UNKNOWN) : reason;
+    SqlException error =
+        isBusy && !isStreaming() ? reason.withField('C', SqlState.OUTCOME_UNKNOWN) : reason;
     BackendMessages.writeErrorResponse(output.getBuffer(), error.withSeverity("FATAL"));
     output.flush();
     channel.close();
@@ -279,7 +280,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
                       session, input, output, copyStream, activity, this::createSpool);
               established = new Established(session, protocol, activity);
               if (parameters.isReplication()) {
-                replication = new ReplicationProtocol(this, session, output, copyStream, services.slots());
+                replication =
+                    new ReplicationProtocol(this, session, output, copyStream, services.slots());
               }
               protocol.reportSettings();
               BackendMessages.writeBackendKeyData(
@@ -333,8 +335,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   /** Reports an immediate error here, so that a pipeline of failing messages does not recurse. */
   private CompletableFuture<Void> dispatchMessage(QueryProtocol protocol, ClientMessage message) {
     try {
-      CompletableFuture<Void> command = replication == null ? null : replication.handleMessage(message);
-      CompletableFuture<Void> handled = command == null ? protocol.handleMessage(message) : command.thenRun(protocol::writeReadyForQuery);
+      CompletableFuture<Void> command =
+          replication == null ? null : replication.handleMessage(message);
+      CompletableFuture<Void> handled =
+          command == null
+              ? protocol.handleMessage(message)
+              : command.thenRun(protocol::writeReadyForQuery);
       return handled.isCompletedExceptionally()
           ? reportError(protocol, message, handled.exceptionNow())
           : handled;

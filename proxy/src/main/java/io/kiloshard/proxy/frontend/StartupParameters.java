@@ -22,7 +22,11 @@ import java.util.regex.Pattern;
  * @param protocolOptions the requested protocol extensions, none of which is supported
  */
 record StartupParameters(
-    String user, String database, Map<String, String> settings, List<String> protocolOptions, boolean isReplication) {
+    String user,
+    String database,
+    Map<String, String> settings,
+    List<String> protocolOptions,
+    boolean isReplication) {
   private static final Pattern OPTION =
       Pattern.compile("\\s*+(?:-c\\s*+|--)([^=\\s]++)=((?:\\\\.|[^\\s\\\\])*+)\\s*+");
 

@@ -24,7 +24,8 @@ public record PublicationQueries(Session session) {
   public CompletableFuture<Void> checkPublications(Set<String> names) {
     if (session.isInTransactionBlock() && session.getGateway().hasWritten()) {
       throw new SqlException(
-          SqlState.ACTIVE_TRANSACTION, "cannot start replication in a transaction that has written");
+          SqlState.ACTIVE_TRANSACTION,
+          "cannot start replication in a transaction that has written");
     }
     return queryColumn("SELECT pubname FROM pg_catalog.pg_publication")
         .thenAccept(
@@ -78,7 +79,8 @@ public record PublicationQueries(Session session) {
     TableName name = attribute.baseTypeName();
     return name == null
         ? ""
-        : new TableName(name.schema().isEmpty() ? "pg_catalog" : name.schema(), name.name()).toSql();
+        : new TableName(name.schema().isEmpty() ? "pg_catalog" : name.schema(), name.name())
+            .toSql();
   }
 
   /** The first element stands for the table itself. */
@@ -97,6 +99,7 @@ public record PublicationQueries(Session session) {
         .thenCompose(result -> Results.collectRows(result, MAX_RESULT_BYTES))
         .thenCompose(result -> session.getTransaction().commitImplicit().thenApply(_ -> result))
         .thenApply(
-            result -> result.rows().decodeRows().stream().map(row -> new String(row[0], UTF_8)).toList());
+            result ->
+                result.rows().decodeRows().stream().map(row -> new String(row[0], UTF_8)).toList());
   }
 }

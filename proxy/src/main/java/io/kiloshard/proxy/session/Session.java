@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.stream.BlockingCalls;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.ReplicaIdentityErrors;
 import io.kiloshard.core.error.SqlException;
@@ -16,6 +15,7 @@ import io.kiloshard.proxy.session.setting.SettingPolicy;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.session.setting.TransactionalSettings;
+import io.kiloshard.proxy.stream.BlockingCalls;
 import io.kiloshard.proxy.transport.Futures;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.session.setting.SettingResolver;
+import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.proxy.transport.ShardClient;
 
 /** What the sessions of one event loop share. The clients belong to that loop. */

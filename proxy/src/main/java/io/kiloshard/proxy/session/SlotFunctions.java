@@ -32,7 +32,9 @@ record SlotFunctions(Session session, SessionCall call) {
     List<String> expressions =
         IntStream.range(0, call.arguments().size())
             .mapToObj(
-                index -> (index < 2 ? "(%s)::text" : "(%s)::bool").formatted(call.arguments().get(index)))
+                index ->
+                    (index < 2 ? "(%s)::text" : "(%s)::bool")
+                        .formatted(call.arguments().get(index)))
             .toList();
     return ExpressionList.prepare(session, expressions, parameterTypes)
         .thenApply(
@@ -91,7 +93,8 @@ record SlotFunctions(Session session, SessionCall call) {
     ReplicationParser.checkPlugin(arguments.get(1));
     // The first slot waits for all write transactions, and so would wait for its own.
     if (arguments.stream().skip(2).limit(2).anyMatch("t"::equals)
-        || calls.awaitOnLoop(() -> CompletableFuture.completedFuture(session.getGateway().hasWritten()))) {
+        || calls.awaitOnLoop(
+            () -> CompletableFuture.completedFuture(session.getGateway().hasWritten()))) {
       throw SqlException.unsupported(
           "this function cannot create a temporary or two-phase slot, or follow a write in its transaction",
           "Use CREATE_REPLICATION_SLOT on a replication connection.");

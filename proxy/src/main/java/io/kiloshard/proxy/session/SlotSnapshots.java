@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshots at the consistent points of one session's new slots. Such a snapshot is the state of
- * all shards at a timestamp, so any proxy can import it while its exporter retains it.
+ * The snapshots at the consistent points of one session's new slots. Such a snapshot is the state
+ * of all shards at a timestamp, so any proxy can import it while its exporter retains it.
  */
 public final class SlotSnapshots {
   /** A move's step, DDL or a restart can make a shard refuse a timestamp. */
@@ -42,7 +42,9 @@ public final class SlotSnapshots {
     }
   }
 
-  /** Exports or uses a snapshot, and returns its timestamp, which is at least {@code minTimestamp}. */
+  /**
+   * Exports or uses a snapshot, and returns its timestamp, which is at least {@code minTimestamp}.
+   */
   public CompletableFuture<Long> takeSnapshot(SnapshotAction action, long minTimestamp) {
     CompletableFuture<Long> exported = exportSnapshot(minTimestamp, 1);
     return action == SnapshotAction.EXPORT
@@ -89,7 +91,8 @@ public final class SlotSnapshots {
               releaseExport();
               if (attemptCount == MAX_ATTEMPT_COUNT) {
                 throw new SqlException(
-                        SqlState.UNAVAILABLE, "the shards cannot provide a snapshot at one timestamp")
+                        SqlState.UNAVAILABLE,
+                        "the shards cannot provide a snapshot at one timestamp")
                     .withHint(
                         "That needs all shards, the cluster clock, and no attached PostgreSQL. The option SNAPSHOT 'nothing' needs only the shards.");
               }

@@ -55,7 +55,8 @@ public final class ChangeSender {
       slotCheck.run();
       reader.mergeChanges(encoder);
       // A subscriber's table synchronization and the slot's retention advance by these.
-      if (reader.getPosition() > announcedPosition && Environment.getNanos() - keepaliveNanos >= 0) {
+      if (reader.getPosition() > announcedPosition
+          && Environment.getNanos() - keepaliveNanos >= 0) {
         announcedPosition = reader.getPosition();
         keepaliveNanos = Environment.getNanos() + KEEPALIVE_INTERVAL_NANOS;
         PgOutputEncoder.writeKeepalive(output, Lsn.ofEnd(announcedPosition), false);

@@ -151,7 +151,8 @@ final class LogReader {
     if (page == null) {
       obstacle = reply.failure == null ? "" : SqlException.from(reply.failure).getMessage();
       // A chunk with a large row may need more time.
-      log.timeout = log.timeout.compareTo(MAX_READ_TIMEOUT) < 0 ? log.timeout.plusSeconds(1) : log.timeout;
+      log.timeout =
+          log.timeout.compareTo(MAX_READ_TIMEOUT) < 0 ? log.timeout.plusSeconds(1) : log.timeout;
       return;
     }
     if (page.lossReason() != null) {

@@ -47,7 +47,10 @@ public final class ReplicationSlots {
 
   /** Does not block. */
   public void checkAccess(String userName) {
-    if (config.findUser(userName).filter(user -> user.access() == AccessLevel.MIGRATION).isEmpty()) {
+    if (config
+        .findUser(userName)
+        .filter(user -> user.access() == AccessLevel.MIGRATION)
+        .isEmpty()) {
       throw new SqlException(
               SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to use replication slots")
           .withHint("Connect as a user with access level migration.");
@@ -64,12 +67,14 @@ public final class ReplicationSlots {
    * retains a timestamp raises its clock to it. Does not block.
    */
   public String formatSnapshotName(long timestamp) {
-    return "%016x-%s".formatted(timestamp, config.deriveSecret("snapshot:" + timestamp).substring(0, 16));
+    return "%016x-%s"
+        .formatted(timestamp, config.deriveSecret("snapshot:" + timestamp).substring(0, 16));
   }
 
   /** Does not block. */
   public long parseSnapshotName(String name) {
-    long timestamp = name.matches("[0-9a-f]{16}-.*") ? HexFormat.fromHexDigitsToLong(name, 0, 16) : 0;
+    long timestamp =
+        name.matches("[0-9a-f]{16}-.*") ? HexFormat.fromHexDigitsToLong(name, 0, 16) : 0;
     if (!formatSnapshotName(timestamp).equals(name)) {
       throw new SqlException(
               SqlState.INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"" + name + "\"")

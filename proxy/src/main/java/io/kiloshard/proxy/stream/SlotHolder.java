@@ -53,7 +53,10 @@ public final class SlotHolder {
    * @param timestampChooser returns the slot's timestamp, which is at least its argument
    */
   public long createSlot(
-      String name, boolean isTemporary, Runnable cancellationCheck, LongUnaryOperator timestampChooser)
+      String name,
+      boolean isTemporary,
+      Runnable cancellationCheck,
+      LongUnaryOperator timestampChooser)
       throws InterruptedException {
     slots.reserveSlot(name, isTemporary, createLease());
     try {
@@ -109,7 +112,9 @@ public final class SlotHolder {
       ChangeSender.Consumer consumer,
       Runnable startListener)
       throws InterruptedException {
-    Slot slot = ReplicationSlots.requireSlot(slots.updateRegistry(registry -> acquireSlot(registry, name)), name);
+    Slot slot =
+        ReplicationSlots.requireSlot(
+            slots.updateRegistry(registry -> acquireSlot(registry, name)), name);
     var started = new Streaming(name);
     streaming = started;
     try {
@@ -117,7 +122,10 @@ public final class SlotHolder {
       startListener.run();
       long position = Lsn.toTimestamp(Math.max(requestedLsn, slot.confirmedLsn()));
       new ChangeSender(
-              new LogReader(slots.logs, name, position), publicationNames, consumer, slots.changeCounter)
+              new LogReader(slots.logs, name, position),
+              publicationNames,
+              consumer,
+              slots.changeCounter)
           .sendChanges(
               () -> {
                 SqlException failure = started.failure;
@@ -176,7 +184,9 @@ public final class SlotHolder {
             slot ->
                 current != null && slot.name().equals(current.name)
                     ? slot.withLease(createLease()).withConfirmation(current.confirmedLsn.get())
-                    : slot.isTemporary() || !slot.isCreated() ? slot.withLease(createLease()) : slot);
+                    : slot.isTemporary() || !slot.isCreated()
+                        ? slot.withLease(createLease())
+                        : slot);
     if (current != null && registry != null) {
       try {
         ReplicationSlots.requireIntact(requireOwnSlot(registry, current.name));

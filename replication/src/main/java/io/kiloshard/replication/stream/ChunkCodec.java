@@ -51,7 +51,8 @@ public final class ChunkCodec {
 
   public static List<LoggedChange> decodeChunk(byte[] chunk) {
     ByteBuf input = Unpooled.wrappedBuffer(chunk);
-    Header header = Json.decode(ByteBufUtil.getBytes(input.readSlice(input.readInt())), Header.class);
+    Header header =
+        Json.decode(ByteBufUtil.getBytes(input.readSlice(input.readInt())), Header.class);
     var changes = new ArrayList<LoggedChange>();
     long timestamp = 0;
     long commitMicros = 0;
@@ -113,7 +114,11 @@ public final class ChunkCodec {
       if (records.isReadable()) {
         byte[] header = Json.encode(new Header(FORMAT_VERSION, usedRelations));
         byte[] data = new byte[Integer.BYTES + header.length + records.readableBytes()];
-        Unpooled.wrappedBuffer(data).clear().writeInt(header.length).writeBytes(header).writeBytes(records);
+        Unpooled.wrappedBuffer(data)
+            .clear()
+            .writeInt(header.length)
+            .writeBytes(header)
+            .writeBytes(records);
         records.clear();
         usedRelations.clear();
         sink.accept(new Chunk(new Cursor(lastTimestamp, chunkCount++), data));

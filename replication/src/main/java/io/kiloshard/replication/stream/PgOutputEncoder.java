@@ -38,7 +38,8 @@ public final class PgOutputEncoder implements ChangeMerger.Sink {
   public record Oids(int relationOid, List<Integer> typeOids) {}
 
   /** The contents of a Relation message. */
-  private record Description(TableName name, char identity, List<Attribute> attributes, Oids oids) {}
+  private record Description(
+      TableName name, char identity, List<Attribute> attributes, Oids oids) {}
 
   /** How the publications together publish a relation, with the buckets of each operation. */
   private record Route(Description description, int partitionCount, List<BucketSet> buckets) {}
@@ -170,7 +171,10 @@ public final class PgOutputEncoder implements ChangeMerger.Sink {
                         relation.attributes(),
                         oidResolver.apply(highest.target(), relation.attributes())),
                     highest.partitionCount(),
-                    OPERATIONS.chars().mapToObj(type -> uniteBuckets(publications, type)).toList()));
+                    OPERATIONS
+                        .chars()
+                        .mapToObj(type -> uniteBuckets(publications, type))
+                        .toList()));
   }
 
   private static BucketSet uniteBuckets(List<Publication> publications, int operation) {

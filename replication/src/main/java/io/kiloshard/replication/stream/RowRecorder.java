@@ -57,7 +57,11 @@ final class RowRecorder {
    * foreign key's action and a schema change also write those.
    */
   void recordChange(
-      char operation, ByteBuf tuples, int relationsId, BucketSet ownedBuckets, RecordBuffer buffer) {
+      char operation,
+      ByteBuf tuples,
+      int relationsId,
+      BucketSet ownedBuckets,
+      RecordBuffer buffer) {
     int startIndex = tuples.readerIndex();
     boolean hasOld = tuples.getByte(startIndex) != 'N';
     boolean hasNew = operation != LoggedChange.DELETE;
@@ -115,7 +119,8 @@ final class RowRecorder {
     if (message.getByte(offset) != 't') {
       return ShardKeys.UNKNOWN;
     }
-    byte[] key = ByteBufUtil.getBytes(message, offset + 1 + Integer.BYTES, message.getInt(offset + 1));
+    byte[] key =
+        ByteBufUtil.getBytes(message, offset + 1 + Integer.BYTES, message.getInt(offset + 1));
     return table.keyTypeOid() == 0
         ? ShardKeys.getIdBucket(TypeOids.INT8, false, key)
         : ShardKeys.getBucket(table.keyTypeOid(), table.keyTypeOid(), false, key);

@@ -109,7 +109,8 @@ class StreamSimulationTest {
           case Integer roll when roll < 82 -> shard.decodeNext(random.nextBoolean());
           case Integer roll when roll < 84 ->
               shard.restartDecoding(removedRule == Rule.DECODING_RESUMES_AT_CHECKPOINT);
-          case Integer roll when roll < 85 -> restartMerger(random.nextLong(merger.getPosition() + 1));
+          case Integer roll when roll < 85 ->
+              restartMerger(random.nextLong(merger.getPosition() + 1));
           default -> readLog(index);
         }
       }
@@ -173,13 +174,24 @@ class StreamSimulationTest {
     private void writeKeys(List<Part> parts, String prefix, List<String> changes) {
       for (int index = random.nextInt(1, 5); index > 0; index--) {
         if (random.nextBoolean()) {
-          addRow(List.of(parts.get(random.nextInt(parts.size()))), 'D', SHARDED_OID, prefix + index, changes);
+          addRow(
+              List.of(parts.get(random.nextInt(parts.size()))),
+              'D',
+              SHARDED_OID,
+              prefix + index,
+              changes);
         }
-        addRow(List.of(parts.get(random.nextInt(parts.size()))), 'I', SHARDED_OID, prefix + index, changes);
+        addRow(
+            List.of(parts.get(random.nextInt(parts.size()))),
+            'I',
+            SHARDED_OID,
+            prefix + index,
+            changes);
       }
     }
 
-    private void addRow(List<Part> parts, char operation, int oid, String key, List<String> changes) {
+    private void addRow(
+        List<Part> parts, char operation, int oid, String key, List<String> changes) {
       parts.forEach(part -> part.rows.add(createRow(operation, oid, key, "")));
       changes.add(operation + " " + key);
     }
@@ -190,8 +202,11 @@ class StreamSimulationTest {
       }
       Part part = unfinishedParts.get(random.nextInt(unfinishedParts.size()));
       part.shard.clock = Math.max(part.shard.clock, part.timestamp);
-      if (part.isPrepared && !part.isDecisionLogged && removedRule != Rule.DECISION_PRECEDES_COMMIT) {
-        part.shard.commit(List.of(), TIMESTAMP_PREFIX, "1 decide " + part.timestamp + " " + part.id);
+      if (part.isPrepared
+          && !part.isDecisionLogged
+          && removedRule != Rule.DECISION_PRECEDES_COMMIT) {
+        part.shard.commit(
+            List.of(), TIMESTAMP_PREFIX, "1 decide " + part.timestamp + " " + part.id);
         part.isDecisionLogged = random.nextInt(10) > 0;
         return;
       }
@@ -199,16 +214,20 @@ class StreamSimulationTest {
       part.shard.commit(
           part.rows,
           TIMESTAMP_PREFIX,
-          part.isPrepared ? "1 prepare " + part.proposal + " " + part.id : "1 commit " + part.timestamp);
+          part.isPrepared
+              ? "1 prepare " + part.proposal + " " + part.id
+              : "1 commit " + part.timestamp);
     }
 
     /** The message can be late, and so follow commits above it. */
     private void logWatermark(SimulatedShard shard) {
       long watermark = ++shard.clock;
       for (Part part : unfinishedParts) {
-        Rule rule = part.isPrepared ? Rule.WATERMARK_AWAITS_PREPARED_PARTS : Rule.WATERMARK_AWAITS_COMMITS;
+        Rule rule =
+            part.isPrepared ? Rule.WATERMARK_AWAITS_PREPARED_PARTS : Rule.WATERMARK_AWAITS_COMMITS;
         if (part.shard == shard && rule != removedRule) {
-          watermark = Math.min(watermark, (part.isDecisionLogged ? part.timestamp : part.proposal) - 1);
+          watermark =
+              Math.min(watermark, (part.isDecisionLogged ? part.timestamp : part.proposal) - 1);
         }
       }
       if (watermark > 0) {
@@ -233,7 +252,9 @@ class StreamSimulationTest {
         shard.clock = Math.max(shard.clock, highestReadTimestamp);
       }
       List<Chunk> unread =
-          shard.chunks.stream().filter(chunk -> chunk.cursor().compareTo(cursors[index]) > 0).toList();
+          shard.chunks.stream()
+              .filter(chunk -> chunk.cursor().compareTo(cursors[index]) > 0)
+              .toList();
       List<Chunk> read = unread.stream().limit(random.nextInt(1, 4)).toList();
       var changes = new ArrayList<LoggedChange>();
       for (Chunk chunk : read) {
@@ -243,11 +264,15 @@ class StreamSimulationTest {
       }
       long partialWatermark =
           cursors[index].timestamp() - (removedRule == Rule.PARTIAL_READ_LOWERS_WATERMARK ? 0 : 1);
-      inputs.get(index).addChanges(changes, read.size() == unread.size() ? shard.watermark : partialWatermark);
+      inputs
+          .get(index)
+          .addChanges(changes, read.size() == unread.size() ? shard.watermark : partialWatermark);
       merger.mergeChanges(this);
       expected.keySet().stream()
           .filter(timestamp -> timestamp <= merger.getPosition())
-          .forEach(timestamp -> assertThat(received.containsKey(timestamp)).as("seed %d", seed).isTrue());
+          .forEach(
+              timestamp ->
+                  assertThat(received.containsKey(timestamp)).as("seed %d", seed).isTrue());
     }
 
     @Override
@@ -265,7 +290,8 @@ class StreamSimulationTest {
       assertThat(groupByKey(openTransaction))
           .as("seed %d, timestamp %d", seed, timestamp)
           .isEqualTo(groupByKey(expected.get(timestamp)));
-      assertThat(received.computeIfAbsent(timestamp, _ -> openTransaction)).isEqualTo(openTransaction);
+      assertThat(received.computeIfAbsent(timestamp, _ -> openTransaction))
+          .isEqualTo(openTransaction);
       openTransaction = new ArrayList<>();
     }
 
@@ -277,7 +303,8 @@ class StreamSimulationTest {
         if (change.startsWith("T")) {
           operationsByKey.put("truncates", Integer.toString(++truncateCount));
         } else {
-          operationsByKey.merge(change.substring(2), change.charAt(0) + "@" + truncateCount, String::concat);
+          operationsByKey.merge(
+              change.substring(2), change.charAt(0) + "@" + truncateCount, String::concat);
         }
       }
       return operationsByKey;

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  *     this name
  */
 public record SessionCall(
-    Kind kind, List<String> arguments, String columnName, @Nullable String requiredSetting, boolean isInFrom) {
+    Kind kind,
+    List<String> arguments,
+    String columnName,
+    @Nullable String requiredSetting,
+    boolean isInFrom) {
   /** Each constant is named after its function. */
   public enum Kind {
     NEXT_ID(0, 1),
@@ -64,7 +68,8 @@ public record SessionCall(
             .map(text -> text.equalsIgnoreCase("name") ? SqlText.quoteLiteral(settingName) : text)
             .toList(),
         columnName,
-        settingName, isInFrom);
+        settingName,
+        isInFrom);
   }
 
   public SessionCall {

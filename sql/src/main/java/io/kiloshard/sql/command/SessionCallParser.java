@@ -100,7 +100,8 @@ public final class SessionCallParser {
               kind,
               arguments,
               hasAlias ? cursor.expectIdentifier() : kind.getFunctionName(),
-              null, isInFrom));
+              null,
+              isInFrom));
     } while (calls.size() < MAX_CALL_COUNT && cursor.acceptTokens(","));
     if (cursor.acceptTokens("from")) {
       String settingName = parseSettingFilter(cursor);
@@ -111,7 +112,9 @@ public final class SessionCallParser {
     }
     boolean mixesRowCounts =
         calls.size() > 1
-            && calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.NEXT_IDS || call.kind().usesSlot());
+            && calls.stream()
+                .anyMatch(
+                    call -> call.kind() == SessionCall.Kind.NEXT_IDS || call.kind().usesSlot());
     return cursor.isAtEnd() && !mixesRowCounts ? calls : List.of();
   }
 

@@ -26,7 +26,9 @@ public enum ChangeKind {
   CREATE_VIEW,
   /** CREATE or DROP of a schema without objects. */
   EMPTY_SCHEMA,
-  /** Any other CREATE without OR REPLACE, except that of an extension, or a publication's change. */
+  /**
+   * Any other CREATE without OR REPLACE, except that of an extension, or a publication's change.
+   */
   CREATE_OBJECT,
   ALTER_SEQUENCE,
   /** Any other change or drop of a view, sequence, statistics object, function or trigger. */

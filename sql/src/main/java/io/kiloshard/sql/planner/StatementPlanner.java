@@ -1,7 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.rewrite.StreamRelations;
-import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -10,6 +8,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.plan.BindLiteralsNode;
+import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.sql.plan.BindValueNode;
 import io.kiloshard.sql.plan.CheckViewsNode;
 import io.kiloshard.sql.plan.ChooseKeysetNode;
@@ -31,6 +30,7 @@ import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.rewrite.SchemaExports;
 import io.kiloshard.sql.rewrite.SessionRelations;
 import io.kiloshard.sql.rewrite.StatisticsRelations;
+import io.kiloshard.sql.rewrite.StreamRelations;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.syntax.CommonTable;

@@ -49,8 +49,12 @@ public final class RedirectedFunctions {
     // A subscriber passes the row filter of a published table to pg_get_expr.
     boolean listsTables = tokens.stream().anyMatch(token -> token.is("pg_get_publication_tables"));
     return replaceCalls(
-        listsTables ? Set.of("setval", "pg_get_publication_tables", "pg_get_expr") : Set.of("setval"),
-        sql, tokens, "");
+        listsTables
+            ? Set.of("setval", "pg_get_publication_tables", "pg_get_expr")
+            : Set.of("setval"),
+        sql,
+        tokens,
+        "");
   }
 
   /** Returns the rewritten text, or null if no call can print an index. */

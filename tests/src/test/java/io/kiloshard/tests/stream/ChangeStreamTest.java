@@ -94,7 +94,9 @@ class ChangeStreamTest {
 
     assertThat(readChanges())
         .containsExactlyInAnyOrderElementsOf(
-            IntStream.rangeClosed(1, 20).mapToObj("INSERT orders {id=%d, amount=0}"::formatted).toList());
+            IntStream.rangeClosed(1, 20)
+                .mapToObj("INSERT orders {id=%d, amount=0}"::formatted)
+                .toList());
     assertThat(readChanges()).containsExactly("UPDATE orders {id=1, amount=5}");
     assertThat(readChanges()).containsExactly("DELETE orders {id=2, amount=null}");
   }
@@ -116,9 +118,13 @@ class ChangeStreamTest {
       cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-1");
       cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-2");
     }
-    executeSql(connection, "UPDATE users SET email = 'b@example.com' WHERE id = 1", "DELETE FROM notes");
+    executeSql(
+        connection, "UPDATE users SET email = 'b@example.com' WHERE id = 1", "DELETE FROM notes");
 
-    assertThat(queryString(connection, "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables"))
+    assertThat(
+            queryString(
+                connection,
+                "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables"))
         .isEqualTo("notes orders regions users");
     assertThat(readChanges()).containsExactly("INSERT regions {id=1}");
     assertThat(readChanges()).containsExactly("INSERT notes {body=a}");
@@ -169,7 +175,8 @@ class ChangeStreamTest {
     assertThat(readChanges()).containsExactly("TRUNCATE [day_1]");
     assertThat(readChanges()).containsExactly("TRUNCATE [day_1, day_2]");
     try (var roots = new StreamConsumer(cluster, 0, "by_root", "roots")) {
-      assertThat(roots.readTransaction().formatChanges()).containsExactly("INSERT events {id=1, day=2}");
+      assertThat(roots.readTransaction().formatChanges())
+          .containsExactly("INSERT events {id=1, day=2}");
       assertThat(roots.readTransaction().formatChanges()).containsExactly("TRUNCATE [events]");
     }
   }
@@ -193,7 +200,8 @@ class ChangeStreamTest {
         Transaction high = second.readTransaction();
         assertThat(low.endLsn()).isEqualTo(high.endLsn());
         assertThat(low.changes().size() + high.changes().size()).isEqualTo(200);
-        assertThat(listBuckets(low)).allMatch(bucket -> bucket < 100 || bucket / 8 >= 25 && bucket < 512);
+        assertThat(listBuckets(low))
+            .allMatch(bucket -> bucket < 100 || bucket / 8 >= 25 && bucket < 512);
         assertThat(listBuckets(high)).allMatch(bucket -> bucket / 100 == 1 || bucket >= 512);
       }
     }
@@ -201,7 +209,9 @@ class ChangeStreamTest {
 
   private static List<Integer> listBuckets(Transaction transaction) {
     return transaction.changes().stream()
-        .map(change -> Buckets.extractFromId(Long.parseLong(((RowChange) change).newRow().get("id"))))
+        .map(
+            change ->
+                Buckets.extractFromId(Long.parseLong(((RowChange) change).newRow().get("id"))))
         .toList();
   }
 
@@ -261,9 +271,11 @@ class ChangeStreamTest {
     }
     waitUntil(
         "the slot is lost",
-        () -> queryString(connection, "SELECT wal_status FROM pg_replication_slots").equals("lost"));
+        () ->
+            queryString(connection, "SELECT wal_status FROM pg_replication_slots").equals("lost"));
 
-    assertThatThrownBy(this::readTransaction).hasMessageContaining("exceeded change_retention_bytes");
+    assertThatThrownBy(this::readTransaction)
+        .hasMessageContaining("exceeded change_retention_bytes");
     assertThat(cluster.runCommand("status")).containsPattern("feed +lost: the unconfirmed changes");
     waitUntil(
         "no shard has a log or a PostgreSQL slot",
@@ -279,9 +291,16 @@ class ChangeStreamTest {
     executeSql(connection, "INSERT INTO orders VALUES (1, 1)");
     String lsn = queryString(connection, "SELECT pg_current_wal_lsn()");
     Transaction transaction = readTransaction();
-    waitUntil("the slot lags", () -> queryLong(connection, "SELECT count(*) FROM pg_replication_slots WHERE active AND lag > '1 s'") == 1);
+    waitUntil(
+        "the slot lags",
+        () ->
+            queryLong(
+                    connection,
+                    "SELECT count(*) FROM pg_replication_slots WHERE active AND lag > '1 s'")
+                == 1);
     assertThat(cluster.getStatus().at("/slots/0/lag_micros").asLong()).isGreaterThan(900_000);
-    assertThat(cluster.sumMetric(Role.CONTROLLER, "kiloshard_slot_max_lag_seconds")).isGreaterThan(0.9);
+    assertThat(cluster.sumMetric(Role.CONTROLLER, "kiloshard_slot_max_lag_seconds"))
+        .isGreaterThan(0.9);
     assertThat(cluster.queryShards("SELECT FROM kiloshard.change_chunks")).hasSize(1);
     assertSqlState("55006", connection, "SELECT pg_drop_replication_slot('feed')");
 
@@ -292,14 +311,19 @@ class ChangeStreamTest {
           assertThat(consumer.pollTransaction()).isNull();
           consumer.confirmPosition(consumer.getReceivedLsn());
           return cluster.queryShards("SELECT FROM kiloshard.change_chunks").isEmpty()
-              && queryLong(connection, "SELECT count(*) FROM pg_replication_slots WHERE confirmed_flush_lsn >= ?::pg_lsn", lsn) == 1;
+              && queryLong(
+                      connection,
+                      "SELECT count(*) FROM pg_replication_slots WHERE confirmed_flush_lsn >= ?::pg_lsn",
+                      lsn)
+                  == 1;
         });
   }
 
   @Test
   void servesPgRecvlogical() throws Exception {
     runRecvlogical("--create-slot", "--plugin=pgoutput");
-    executeSql(connection, "CREATE TABLE notes (body text)", "INSERT INTO notes VALUES ('first note')");
+    executeSql(
+        connection, "CREATE TABLE notes (body text)", "INSERT INTO notes VALUES ('first note')");
     assertThat(receiveUntilNow()).contains("notes", "first note");
     executeSql(connection, "INSERT INTO notes VALUES ('second note')");
     assertThat(receiveUntilNow()).contains("second note").doesNotContain("first note");
@@ -334,13 +358,15 @@ class ChangeStreamTest {
     assertSqlState("42501", connection, "DROP PUBLICATION everything, kiloshard_moves");
     assertSqlState("42704", connection, "ALTER PUBLICATION missing SET (buckets = '1')");
     try (Connection replication = StreamConsumer.openReplicationConnection(cluster, 0)) {
-      String start = "START_REPLICATION SLOT %s LOGICAL 0/0 (proto_version '1', publication_names '%s'%s)";
+      String start =
+          "START_REPLICATION SLOT %s LOGICAL 0/0 (proto_version '1', publication_names '%s'%s)";
       assertSqlState("0A000", replication, "CREATE_REPLICATION_SLOT s LOGICAL wal2json");
       assertSqlState("0A000", replication, "CREATE_REPLICATION_SLOT s PHYSICAL");
       assertSqlState("42710", replication, "CREATE_REPLICATION_SLOT feed LOGICAL pgoutput");
       assertSqlState("42704", replication, start.formatted("missing", "everything", ""));
       assertSqlState("42704", replication, start.formatted("feed", "missing", ""));
-      assertSqlState("0A000", replication, start.formatted("feed", "everything", ", two_phase 'on'"));
+      assertSqlState(
+          "0A000", replication, start.formatted("feed", "everything", ", two_phase 'on'"));
     }
     var properties = new Properties();
     properties.setProperty("user", "shop");

@@ -56,13 +56,18 @@ class DebeziumTest {
       cluster.runCommand("bucket", "move", "0", "--to", "shard-2");
       try (Connection later = cluster.openConnection();
           var _ = startEngine(cluster, 1)) {
-        executeSql(later, "ALTER TABLE tickets ADD note text", "INSERT INTO tickets VALUES (2, 'open', 'n')");
+        executeSql(
+            later,
+            "ALTER TABLE tickets ADD note text",
+            "INSERT INTO tickets VALUES (2, 'open', 'n')");
         ledger.waitForCommits();
         ledger.close();
         List<List<String>> expected = queryRows(later, TransferLedger.STATE_SQL);
         waitUntil(
             "all rows are current",
-            () -> new ArrayList<>(rowsById.values()).equals(expected) && ticketEvents.size() >= 3 || !problems.isEmpty());
+            () ->
+                new ArrayList<>(rowsById.values()).equals(expected) && ticketEvents.size() >= 3
+                    || !problems.isEmpty());
       }
 
       assertThat(problems).isEmpty();
@@ -79,22 +84,34 @@ class DebeziumTest {
     var properties = new Properties();
     properties.putAll(
         Map.of(
-            "name", "ledger",
-            "connector.class", "io.debezium.connector.postgresql.PostgresConnector",
-            "plugin.name", "pgoutput",
-            "topic.prefix", "shop",
-            "database.hostname", url.getHost(),
-            "database.port", Integer.toString(url.getPort()),
-            "database.user", cluster.getUser().name(),
-            "database.password", cluster.getUser().password(),
-            "database.dbname", ClusterConfig.DATABASE_NAME,
-            "offset.storage.file.filename", directory.resolve("offsets").toString()));
+            "name",
+            "ledger",
+            "connector.class",
+            "io.debezium.connector.postgresql.PostgresConnector",
+            "plugin.name",
+            "pgoutput",
+            "topic.prefix",
+            "shop",
+            "database.hostname",
+            url.getHost(),
+            "database.port",
+            Integer.toString(url.getPort()),
+            "database.user",
+            cluster.getUser().name(),
+            "database.password",
+            cluster.getUser().password(),
+            "database.dbname",
+            ClusterConfig.DATABASE_NAME,
+            "offset.storage.file.filename",
+            directory.resolve("offsets").toString()));
     properties.setProperty("converter.schemas.enable", "false");
     properties.setProperty("offset.flush.interval.ms", "0");
     DebeziumEngine<ChangeEvent<String, String>> engine =
         DebeziumEngine.create(Json.class)
             .using(properties)
-            .using((isSuccess, message, error) -> problems.addAll(isSuccess ? List.of() : List.of(message + error)))
+            .using(
+                (isSuccess, message, error) ->
+                    problems.addAll(isSuccess ? List.of() : List.of(message + error)))
             .notifying(event -> applyEvent(event.value()))
             .build();
     Thread thread = Thread.ofPlatform().start(engine);
@@ -116,7 +133,8 @@ class DebeziumTest {
     List<String> previous =
         rowsById.put(
             row.get("id").asInt(),
-            List.of(row.get("id").asText(), row.get("balance").asText(), row.get("version").asText()));
+            List.of(
+                row.get("id").asText(), row.get("balance").asText(), row.get("version").asText()));
     boolean isExpected =
         previous == null
             ? event.get("op").asText().equals("r")

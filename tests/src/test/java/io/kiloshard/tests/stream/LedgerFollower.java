@@ -33,7 +33,8 @@ final class LedgerFollower implements AutoCloseable {
     this.cluster = cluster;
     this.slotName = slotName;
     try (Connection connection = cluster.openConnection()) {
-      Sql.queryRows(connection, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", slotName);
+      Sql.queryRows(
+          connection, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", slotName);
       Sql.queryRows(connection, TransferLedger.STATE_SQL)
           .forEach(row -> rowsById.put(Integer.valueOf(row.getFirst()), row));
     }
@@ -63,7 +64,8 @@ final class LedgerFollower implements AutoCloseable {
 
   private void followSlot() {
     for (int attempt = 0; !isStopped && failure == null; attempt++) {
-      try (var consumer = new StreamConsumer(cluster, attempt % cluster.getUrls().size(), slotName, "ledger")) {
+      try (var consumer =
+          new StreamConsumer(cluster, attempt % cluster.getUrls().size(), slotName, "ledger")) {
         while (!isStopped) {
           Transaction transaction = consumer.pollTransaction();
           if (transaction != null) {

@@ -37,7 +37,9 @@ class StreamFailoverTest {
         waitUntil(
             "the standby's slot is dropped",
             () ->
-                Sql.tryExecuteSql(standby, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+                Sql.tryExecuteSql(
+                        standby,
+                        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
                     .equals("success"));
       }
       cluster.crashNode(FIRST);

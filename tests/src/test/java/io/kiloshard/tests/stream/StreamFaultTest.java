@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class StreamFaultTest {
   @Test
   void continuesAcrossCrashesAndChangesOfTheMembers() throws Exception {
-    try (TestCluster cluster = TestCluster.builder().withShards(2).withAgents(2).withProxies(2).start();
+    try (TestCluster cluster =
+            TestCluster.builder().withShards(2).withAgents(2).withProxies(2).start();
         var ledger = new TransferLedger(cluster);
         var live = new LedgerFollower(cluster, "live");
         var late = new LedgerFollower(cluster, "late")) {

@@ -95,7 +95,10 @@ class SubscriptionTest {
         INSERT INTO shop.regions VALUES (%1$d);
         INSERT INTO shop.events SELECT n, %1$d FROM generate_series(1, 20) n
         """;
-    executeSql(subscriber, schema.formatted("", "", "", ""), "CREATE TABLE shop.all_events PARTITION OF shop.events DEFAULT");
+    executeSql(
+        subscriber,
+        schema.formatted("", "", "", ""),
+        "CREATE TABLE shop.all_events PARTITION OF shop.events DEFAULT");
     executeSql(
         source,
         schema.formatted(
@@ -134,7 +137,9 @@ class SubscriptionTest {
     try (Connection exporter = StreamConsumer.openReplicationConnection(cluster, 0);
         Connection importer = cluster.openConnection(1)) {
       String name =
-          queryRows(exporter, "CREATE_REPLICATION_SLOT exported LOGICAL pgoutput").getFirst().get(2);
+          queryRows(exporter, "CREATE_REPLICATION_SLOT exported LOGICAL pgoutput")
+              .getFirst()
+              .get(2);
       executeSql(source, "DELETE FROM numbers", "SELECT pg_sleep(3)");
       String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ";
 
@@ -155,12 +160,15 @@ class SubscriptionTest {
             .formatted(name, cluster.getUrls().getLast(), options));
     waitUntil(
         "all tables are synchronized",
-        () -> queryRows(subscriber, "SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r'").isEmpty());
+        () ->
+            queryRows(subscriber, "SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r'")
+                .isEmpty());
   }
 
   private static void waitForEqualRows(String sql) throws SQLException {
     List<List<String>> expected = queryRows(source, sql);
     assertThat(expected).isNotEmpty();
-    waitUntil("the subscriber has the rows of " + sql, () -> queryRows(subscriber, sql).equals(expected));
+    waitUntil(
+        "the subscriber has the rows of " + sql, () -> queryRows(subscriber, sql).equals(expected));
   }
 }

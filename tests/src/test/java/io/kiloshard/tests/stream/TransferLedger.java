@@ -62,7 +62,8 @@ final class TransferLedger implements AutoCloseable {
 
   private void runClient(Random random) {
     while (!isStopped) {
-      try (Connection connection = cluster.openConnection(random.nextInt(cluster.getUrls().size()))) {
+      try (Connection connection =
+          cluster.openConnection(random.nextInt(cluster.getUrls().size()))) {
         while (!isStopped) {
           runTransaction(connection, random);
           commitCount.incrementAndGet();
