@@ -25,6 +25,7 @@ public record ClusterStatus(
     List<Transaction> unresolvedTransactions,
     List<OldTransaction> oldTransactions,
     List<SlotStatus> slots,
+    List<HotRow> hotRows,
     List<SlowMachine> slowMachines) {
   public static final String METHOD = "controller.get_status";
 
@@ -126,6 +127,15 @@ public record ClusterStatus(
       String state,
       List<String> blockedBy,
       String query) {}
+
+  /** An entry of {@link io.kiloshard.core.shard.HotRows} with the name of its shard. */
+  public record HotRow(
+      String table,
+      String key,
+      String shard,
+      double waitsPerSecond,
+      double meanWaiterCount,
+      List<String> escrowCandidates) {}
 
   public Shard getShard(String name) {
     return findShard(name)

@@ -27,6 +27,8 @@ public final class StatusCollector {
   /** A younger prepared transaction is an ordinary commit in progress. */
   private static final long MIN_UNRESOLVED_AGE_MILLIS = 1000;
 
+  private static final int MAX_HOT_ROW_COUNT = 10;
+
   private final ClusterState state;
   private final AgentClient agents;
   private final LoadMonitor loadMonitor;
@@ -67,6 +69,7 @@ public final class StatusCollector {
         listOldTransactions(table),
         (isConnected ? state.readSlots() : state.getCachedSlots())
             .describeSlots(System.currentTimeMillis()),
+        listHotRows(table),
         listSlowMachines(table));
   }
 
@@ -192,6 +195,25 @@ public final class StatusCollector {
             });
     transactions.sort(Comparator.comparingLong(ClusterStatus.OldTransaction::ageMillis).reversed());
     return transactions;
+  }
+
+  private List<ClusterStatus.HotRow> listHotRows(RoutingTable table) {
+    return agents.fetchHotRows(table).entrySet().stream()
+        .flatMap(
+            shard ->
+                shard.getValue().stream()
+                    .map(
+                        entry ->
+                            new ClusterStatus.HotRow(
+                                entry.table(),
+                                entry.key(),
+                                getShardName(table, shard.getKey()),
+                                entry.waitsPerSecond(),
+                                entry.meanWaiterCount(),
+                                entry.escrowCandidates())))
+        .sorted(Comparator.comparingDouble(ClusterStatus.HotRow::meanWaiterCount).reversed())
+        .limit(MAX_HOT_ROW_COUNT)
+        .toList();
   }
 
   private static String getShardName(RoutingTable table, int shardId) {
