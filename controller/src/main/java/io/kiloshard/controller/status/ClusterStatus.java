@@ -2,6 +2,7 @@ package io.kiloshard.controller.status;
 
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.shard.OldTransactions;
+import io.kiloshard.core.stream.SlotStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public record ClusterStatus(
     Map<String, String> jobErrors,
     List<Transaction> unresolvedTransactions,
     List<OldTransaction> oldTransactions,
+    List<SlotStatus> slots,
     List<HotRow> hotRows,
     List<SlowMachine> slowMachines) {
   public static final String METHOD = "controller.get_status";
