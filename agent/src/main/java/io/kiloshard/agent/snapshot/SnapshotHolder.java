@@ -5,6 +5,7 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.ShardStatement;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ final class SnapshotHolder {
   /** No commit that the holder's first snapshot shows has a higher timestamp. */
   long startTimestamp = Long.MAX_VALUE;
 
+  private final long startNanos = Environment.getNanos();
   private final BackendPool pool;
   private final CompletableFuture<Backend> backend;
   private final CompletableFuture<SnapshotFile> file;
@@ -61,8 +63,9 @@ final class SnapshotHolder {
     lastExchange = file;
   }
 
-  boolean isOpen() {
-    return file.isDone();
+  /** Tests whether the transaction has begun, and was requested {@code ageNanos} ago. */
+  boolean isOlderThan(long ageNanos) {
+    return file.isDone() && Environment.getNanos() - startNanos >= ageNanos;
   }
 
   @Nullable Throwable findFailure() {

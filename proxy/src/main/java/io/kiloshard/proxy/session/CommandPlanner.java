@@ -31,6 +31,9 @@ final class CommandPlanner {
       case Command.SetConstraints(String sql) ->
           LocalQuery.planAction(
               () -> setConstraints(session, sql).thenApply(_ -> "SET CONSTRAINTS"));
+      case Command.ImportSnapshot(String name) ->
+          LocalQuery.planAction(
+              () -> new SlotSnapshots(session).importSnapshot(name).thenApply(_ -> "SET"));
       case Command.TransactionCommand control ->
           LocalQuery.planAction(() -> session.getTransaction().executeCommand(control));
       case Command.SettingCommand setting -> SettingCommands.planCommand(session, setting);

@@ -15,6 +15,7 @@ import io.kiloshard.proxy.session.setting.SettingPolicy;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.session.setting.TransactionalSettings;
+import io.kiloshard.proxy.stream.BlockingCalls;
 import io.kiloshard.proxy.transport.Futures;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -298,6 +299,12 @@ public final class Session implements QueryContext {
   @Override
   public byte[] describeSession() {
     return Json.encode(SessionDescription.describeSession(this));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> describeChangeStream() {
+    return new BlockingCalls(services.shardClient().getEventLoop())
+        .runOffLoop(() -> Json.encode(services.slots().describeSlots()));
   }
 
   @Override
