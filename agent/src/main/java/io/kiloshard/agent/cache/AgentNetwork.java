@@ -2,8 +2,8 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.health.ListingPlacement;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
@@ -58,9 +58,7 @@ public final class AgentNetwork implements SubscriberNetwork {
     RoutingTable routing = agent.getRoutingTable();
     return IntStream.of(
             Buckets.hashInteger(partitionHash), PartitionHashes.getEntryBucket(partitionHash))
-        .map(
-            bucket ->
-                ListingPlacement.findCachingBucket(routing, agent.getSlowMachines(), bucket))
+        .map(bucket -> ListingPlacement.findCachingBucket(routing, agent.getSlowMachines(), bucket))
         .anyMatch(bucket -> agent.findShard(routing.owners()[bucket]) != null);
   }
 

@@ -1,7 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.core.shard.WrittenRow;
@@ -9,7 +7,9 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +96,8 @@ final class Subscription {
   }
 
   /**
-   * Makes the next batch list {@code write}, even if it has ended by then. It was pending before the
-   * subscriber's watch, so its commit does not wait for that batch.
+   * Makes the next batch list {@code write}, even if it has ended by then. It was pending before
+   * the subscriber's watch, so its commit does not wait for that batch.
    */
   void addLateWrite(ChangeBatch.PendingWrite write) {
     if (write.spansShards()) {

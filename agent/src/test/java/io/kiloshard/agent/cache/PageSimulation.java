@@ -89,7 +89,6 @@ class PageSimulation implements PageSource {
   /** A page whose leases have ended during its read is marked, and every proxy discards it. */
   boolean ignoresRejectedPages;
 
-
   final Set<Integer> queriedShardIds = new HashSet<>();
   int queryCount;
   int maxQueryLimit;

@@ -26,7 +26,8 @@ final class SlowShardLimit {
   }
 
   boolean isSlow(String agentName, AgentLoad load) {
-    return load.stalls.hasRecentStall() || view.getSlowMachines().reasonsByAgent().containsKey(agentName);
+    return load.stalls.hasRecentStall()
+        || view.getSlowMachines().reasonsByAgent().containsKey(agentName);
   }
 
   boolean admitsStatement(ClientPools.Member session, String agentName, AgentLoad load) {
