@@ -6,6 +6,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.net.Transport;
@@ -29,6 +30,8 @@ import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
+import io.kiloshard.proxy.stream.ReplicationSlots;
+import io.kiloshard.proxy.transport.ClientPools;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -65,6 +68,11 @@ public final class ProxyServer implements AutoCloseable {
     FunctionCounter.builder(
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
         .register(metrics.getRegistry());
+    FunctionCounter.builder(
+            "kiloshard.proxy.slow.shard.rejections",
+            view.clientPools,
+            ClientPools::getRejectionCount)
+        .register(metrics.getRegistry());
     for (CutReason reason : CutReason.values()) {
       FunctionCounter.builder(
               "kiloshard.proxy.statement.cuts", view.getCutCounter(reason), LongAdder::sum)
@@ -73,6 +81,7 @@ public final class ProxyServer implements AutoCloseable {
     }
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
+    metadata.watchRecord(SlowMachines.PATH, SlowMachines.class, view::updateSlowMachines);
     metadata.watchRecord(
         RestartNotice.RECORD_PATH,
         RestartNotice.class,
@@ -80,10 +89,11 @@ public final class ProxyServer implements AutoCloseable {
 
     RpcSecurity security = RpcSecurity.from(config);
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
-    Map<EventLoop, SessionServices> services =
-        createServices(config, group, view, security, schemaCleaner);
-    ShardClient shardClient = services.values().iterator().next().shardClient();
     controlClient = new ControlClient(security);
+    var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
+    Map<EventLoop, SessionServices> services =
+        createServices(config, group, view, security, schemaCleaner, slots);
+    ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
         ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
@@ -128,7 +138,8 @@ public final class ProxyServer implements AutoCloseable {
       EventLoopGroup group,
       ClusterView view,
       RpcSecurity security,
-      TemporarySchemaCleaner schemaCleaner) {
+      TemporarySchemaCleaner schemaCleaner,
+      ReplicationSlots slots) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
@@ -145,6 +156,7 @@ public final class ProxyServer implements AutoCloseable {
               ddlEngine,
               schemaCleaner,
               settingResolver,
+              slots,
               resultMemory));
     }
     return services;

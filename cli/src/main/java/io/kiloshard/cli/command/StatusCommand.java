@@ -40,7 +40,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Show nodes, shards, slow machines, bucket moves, hot rows, and old and unresolved transactions.")
+        "Show nodes, shards, slow machines, bucket moves, hot rows, replication slots, and old and unresolved transactions.")
 final class StatusCommand implements Callable<Integer> {
   private static final ClusterStatus UNKNOWN_STATUS =
       new ClusterStatus(
@@ -50,6 +50,7 @@ final class StatusCommand implements Callable<Integer> {
           MovePlan.EMPTY,
           List.of(),
           Map.of(),
+          List.of(),
           List.of(),
           List.of(),
           List.of(),
@@ -257,6 +258,17 @@ final class StatusCommand implements Callable<Integer> {
                 String.join(",", machine.nodes()),
                 machine.reason(),
                 machine.detail()));
+    TextTable.printTable(
+        output,
+        List.of("SLOT", "STATE", "LAG"),
+        status.slots(),
+        slot ->
+            List.of(
+                slot.name(),
+                slot.lossReason() != null
+                    ? "lost: " + slot.lossReason()
+                    : slot.processId() != null ? "active" : "inactive",
+                slot.lagMicros() == null ? "" : "%.1f s".formatted(slot.lagMicros() / 1e6)));
     TextTable.printTable(
         output,
         List.of("MOVE FROM", "TO", "BUCKETS", "PHASE", "ROWS COPIED"),

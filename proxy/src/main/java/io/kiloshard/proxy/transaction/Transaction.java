@@ -95,6 +95,10 @@ public final class Transaction {
         : new TransactionSnapshot(client, isolation);
   }
 
+  public CompletableFuture<?> importSnapshot(long timestamp) {
+    return Objects.requireNonNull(snapshot).importSnapshot(timestamp);
+  }
+
   public CompletableFuture<?> takeSnapshot(SessionSettings currentSettings) {
     return snapshot == null
         ? CompletableFuture.allOf()

@@ -1,0 +1,44 @@
+# The change stream
+
+## Problem
+
+A subscriber that followed the shards directly had 66,620 of 100,000 rows after one `shard add`, without an error. Stock clients need one publisher, with whole transactions in one order.
+
+## Where the changes wait
+
+| Option | Judgement |
+|---|---|
+| A PostgreSQL slot on each shard for each consumer, merged in the proxy | No storage of our own. But 16 consumers decode each WAL 16 times and exhaust `max_replication_slots`, each table synchronization waits for the open transactions of all shards, a stalled consumer retains all WAL and catalog rows, and every slot needs a copy on every standby. A removed shard takes its WAL with it |
+| Triggers that write an outbox | Survives failover by itself. It puts a second row and its vacuum into every write, on the client's path |
+| One decoder for each shard, writing files beside the agent | The cheapest writes. It needs its own replication, crash recovery and handover at failover |
+| One decoder for each shard, writing 256 KB chunks into a table of that shard | Chosen. Standbys replicate the log, and a chunk commits atomically with the decoder's position. The price is that the changes pass through the WAL and the decoder a second time |
+
+Consumers' slots are then a position and a lease in one ZooKeeper record. A table in bucket 0 would have put them into backups, where a restored position is wrong, and the agents would have to poll it.
+
+## Order
+
+The agent already can wait for all commits up to a timestamp, for reads. It then commits that timestamp as a message, so in the WAL it follows all of them. That commit also waits for the standbys, which is
+why nothing appears that a failover can lose. The commit path is unchanged, and needs no list of participants: parts with one timestamp are one transaction.
+
+After a restart, the decoder drops what the log has by timestamp, not by LSN. It resumes only at a watermark before which every decoded timestamp is stored, because a prepared part's timestamp is in an earlier transaction.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Hiding moves | A marker in each of their transactions. It misses a reference table's cascade into a move's copies, and the deletions in a client's DDL | Transactions without a timestamp are dropped, and so are rows of buckets that the shard does not own at that point of its WAL |
+| Publications | Looking them up when the consumer reads. A lagging consumer would silently miss the changes of a table that was renamed since | Each catalog change logs their definitions |
+| Reference tables | Only the first member logs them. A transaction can outlast a change of the members | Every shard logs them, and the merger keeps one copy |
+| `shard remove` | Waiting for the consumers | The shard hands its log to the home shard |
+| Order between the parts of a transaction | Statement numbers in the WAL: exact, but one more message in each statement of every transaction. Deletes first: wrong when a loop deletes and inserts three or more primary keys | Each part keeps its order. An insert waits for another part's delete of its primary key. Other unique keys lack their old values, and remain a known issue |
+
+## Failover
+
+A promoted standby has the log, but must decode the last moments itself, and no SQL creates a slot at a past position. PostgreSQL 16 and later create a slot on the standby. Version 15 loads one only at its start, so the launcher copies the
+primary's file, and the first slot restarts each standby. A permanent slot would avoid that restart, but makes every cluster decode.
+
+The copy includes `pg_logical/snapshots`. By `snapbuild.c`, a slot without the snapshot at its restart position builds a new one and skips the commits until then, without an error.
+
+`hot_standby_feedback` is the documented way to protect a standby's slot. It also reports the standby's `xmin` only every 10 s, which would delay the pruning of hot rows. The primary's slot follows the standbys' by one round instead.
+
+## Tests
+
+`StreamSimulationTest` runs the sequencer and the merger over 300 seeds, and fails without each of six rules.
