@@ -53,6 +53,11 @@ public record Effects(
     LOCKS_ESCROW_TABLES,
     /** Has NOWAIT or SKIP LOCKED, so its result can depend on any lock of another transaction. */
     OBSERVES_LOCKS,
+    /**
+     * Is a write with a query that has a locking clause, so it can lock rows that it leaves
+     * unchanged.
+     */
+    LOCKS_OTHER_ROWS,
     /** Is LOCK TABLE, which takes no snapshot. */
     LOCKS_TABLES,
     /** Takes an ACCESS EXCLUSIVE lock, for which PostgreSQL assigns a transaction ID. */

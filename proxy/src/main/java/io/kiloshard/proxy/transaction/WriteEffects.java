@@ -6,13 +6,21 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.ddl.DdlChanges;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
 /** Decides whether a request can have changed data, so that a repetition would be visible. */
 public final class WriteEffects {
   private static final Set<String> EMPTY_WRITE_TAGS = Set.of("INSERT 0 0", "UPDATE 0", "DELETE 0");
-  private static final Set<String> NO_MATCH_TAGS = Set.of("SELECT 0", "UPDATE 0", "DELETE 0");
+
+  /** With one of these, a statement that reports no row may have taken locks or sequence values. */
+  private static final Set<Effects.Flag> SIDE_EFFECT_FLAGS =
+      Set.of(
+          Effects.Flag.UNBATCHABLE,
+          Effects.Flag.CALLS_NEXTVAL,
+          Effects.Flag.LOCKS_OTHER_ROWS,
+          Effects.Flag.DEPENDS_ON_ANY_TABLE);
 
   private WriteEffects() {}
 
@@ -43,17 +51,18 @@ public final class WriteEffects {
             && EMPTY_WRITE_TAGS.contains(completed.commandTag()));
   }
 
-  /**
-   * Tests whether a write or lock has found no row, and so has nothing to commit. A statement with
-   * a row target has no other source that it could lock, and calls no user's function.
-   */
+  /** Tests whether a write or lock has found no row, and so has nothing to commit. */
   static boolean hasMatchedNoRow(ShardStatement statement, ShardReply reply) {
     Effects effects = statement.effects();
     return reply instanceof ShardReply.Completed completed
-        && NO_MATCH_TAGS.contains(completed.commandTag())
-        && effects.rowTarget() != null
-        && !effects.hasFlag(Effects.Flag.UNBATCHABLE)
-        && !effects.hasFlag(Effects.Flag.CALLS_NEXTVAL)
+        && switch (completed.commandTag()) {
+          case "UPDATE 0", "DELETE 0" -> true;
+          // Without a row target, a query can lock rows that a join or its OFFSET then discards.
+          case "SELECT 0" -> effects.rowTarget() != null;
+          default -> false;
+        }
+        && effects.hasFlag(Effects.Flag.PLANNED)
+        && Collections.disjoint(effects.flags(), SIDE_EFFECT_FLAGS)
         && !mayHaveChangedData(statement, reply);
   }
 

@@ -83,6 +83,9 @@ public final class EffectAnalyzer {
                     && !insert.getAssignments().isEmpty())) {
       flags.add(Effects.Flag.UPDATES_ON_CONFLICT);
     }
+    if (!isReadOnly && !analysis.writes().isEmpty() && !analysis.lockingBlocks().isEmpty()) {
+      flags.add(Effects.Flag.LOCKS_OTHER_ROWS);
+    }
     if (!isReadOnly && observesLocks(names)) {
       flags.add(Effects.Flag.OBSERVES_LOCKS);
     }

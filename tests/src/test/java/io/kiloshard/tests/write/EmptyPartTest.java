@@ -37,9 +37,10 @@ class EmptyPartTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "UPDATE tickets SET use_count = 1 WHERE number = 107",
-        "BEGIN; SELECT FROM tickets WHERE number = 107 FOR UPDATE; UPDATE tickets SET use_count = 1 WHERE id = 7; COMMIT",
-        "BEGIN; UPDATE tickets SET use_count = 1 WHERE id = 7; DELETE FROM tickets WHERE number = 0; COMMIT"
+        "UPDATE tickets SET use_count = 1 WHERE number > 106 AND number < 108",
+        "UPDATE tickets SET use_count = 1 WHERE id IN (7, 51, 52, 53, 54, 55, 56, 57)",
+        "BEGIN; SELECT FROM tickets WHERE id = 51 FOR UPDATE; SELECT FROM tickets WHERE id = 52 FOR UPDATE; SELECT FROM tickets WHERE id = 53 FOR UPDATE; UPDATE tickets SET use_count = 1 WHERE id = 7; COMMIT",
+        "BEGIN; UPDATE tickets SET use_count = 1 WHERE id = 7; DELETE FROM tickets WHERE number < 0; COMMIT"
       })
   void writeOfOneRowCommitsOnOneShard(String sql) throws SQLException {
     long earlierMarkSum = sumDecisionMarks();
@@ -61,6 +62,34 @@ class EmptyPartTest {
         "COMMIT");
 
     assertThat(queryLong(connection, "SELECT sum(use_count) FROM tickets")).isEqualTo(40);
+  }
+
+  @Test
+  void writeInTheWithClauseOfAnEmptyWriteCommits() throws SQLException {
+    executeSql(
+        connection,
+        "BEGIN",
+        "WITH used AS (UPDATE tickets SET use_count = 1 WHERE id = 7) DELETE FROM tickets WHERE id = 7 AND number < 0",
+        "COMMIT");
+
+    assertThat(queryLong(connection, "SELECT sum(id * use_count) FROM tickets")).isEqualTo(7);
+  }
+
+  /** Otherwise a crash of their shards could release the locks unnoticed. */
+  @Test
+  void partsWhoseSubqueriesHaveLockedRowsArePrepared() throws SQLException {
+    long earlierMarkSum = sumDecisionMarks();
+    executeSql(connection, "BEGIN");
+    for (int id = 1; id <= 10; id++) {
+      executeSql(
+          connection,
+          "DELETE FROM tickets WHERE id = %1$d AND number < (SELECT use_count FROM tickets WHERE id = %1$d FOR UPDATE)"
+              .formatted(id));
+    }
+
+    executeSql(connection, "COMMIT");
+
+    assertThat(sumDecisionMarks()).isNotEqualTo(earlierMarkSum);
   }
 
   @Test
