@@ -23,6 +23,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
 | [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-costs](commit-costs.md) | Each step of a transaction with its cost. Footprints move into names, empty parts leave the commit, and both protocols stay |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
 | [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads hold commits instead of importing snapshots |

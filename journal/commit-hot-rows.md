@@ -41,3 +41,31 @@ provisional anyway: the transaction's commit or PREPARE comes later in the same 
 - The cache holds replies beside a local commit too, so an asynchronous one publishes pending writes, as a decision does.
 
 `AsynchronousCommitTest` stops the flush with an absent standby, and checks which replies pass.
+
+## Knowing that a row is contended
+
+A statement used to count as contended only if it met another in its row's queue. The queue does not know the lock's holder, so the first waiter was never noticed.
+`RowStatistics` now counts the transactions that hold or await each row, and keeps the waits of the last 10 s. A row with recent waits asks to decide even without a waiter,
+a prepared part with a waiter skips the queue for COMMIT PREPARED, and `status` lists the rows. The asynchronous commit still needs a predecessor and a successor, because it costs an exchange.
+
+These figures use the method of [commit-costs.md](commit-costs.md). 32 clients insert an order, and then update one row on another shard:
+
+| Variant | Result |
+|---|--:|
+| Kiloshard | 826 a second, 1.2 ms for each |
+| The flush before the unlock | −23% ±2 |
+| Without the hint, so that the row's part is prepared | −26% ±3 |
+| Without any bookkeeping | +19% ±4 |
+| One PostgreSQL, in one run | 2,832 a second, 0.35 ms |
+
+With so many waiters the old rule gave the same hints, so **the lock's duration has not fallen**. `hot-stock` was limited by CPU time on 6 CPUs, and did not change without hints (+0.7% ±4.2).
+
+Under the lock are ten messages, the other part's PREPARE with its flush, and two bookkeeping statements. PostgreSQL has two messages and a flush. The decision needs the other part's proposal and
+commit counter, so neither statement can run earlier.
+
+| Option | Verdict |
+|---|---|
+| Prepare the other parts while the statement waits for the row | Not built. It would remove four messages and the flush. But a prepared part cannot run another statement, and a client may return to it, as after `UPDATE 0`. Replaying that part releases its locks and repeats volatile functions |
+| Let the next waiter update on the holder's backend | Not built. A rollback would fail its successors, and the row would no longer act as a mutex. Escrow does this for the columns that ask for it |
+| The prepared part's agent reports to the deciding agent | Not built. It saves one of the ten messages |
+| Publish the prepared part's pending writes to the shared page cache during its PREPARE (commit 1d1f04a2) | +5% ±3 with four agents on one host. It would save a network round trip, which was not measured, and pages would miss the cache for one more flush |

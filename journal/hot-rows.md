@@ -87,3 +87,19 @@ CPU time that the open ones needed.
 
 The pools still reached 3,631 backends within 8 s, because the rule lapses whenever a shard ends no transaction
 for 100 ms or the host is under half busy. With 64 connections the rate is 6,254.
+
+## Backends on the other shards
+
+A transaction that waits for a row keeps its backends elsewhere, and only PREPARE could free them. The agent cannot know at a transaction's first statement which row it will need,
+but it knows that statement. While one first statement has more than half of a quota's leases, `LeaseShares` therefore serves the other waiters first. It reserves nothing, so one kind of transaction can still use the whole pool.
+
+900 connections insert a row and then update one hot row, on 8 shards and 6 CPUs. Eight more update random rows of that table in transactions. Three alternating runs:
+
+| | c59aa665 | With shares |
+|---|---|---|
+| The other transactions' mean latency, ms | 1,114; 780; 811 | 12; 15; 14 |
+| Their rate | 7; 10; 10 | 686; 525; 587 |
+| The hot row's rate | 534; 737; 666 | 716; 581; 653 |
+
+Transactions with the same first statement as the waiters still queue behind them, even if they would use another row. So do those that need one of the application's own connections.
+Round-robin among the statements was not built: it would limit the others to the hot row's rate.

@@ -10,5 +10,7 @@ statements on other rows got `53300`.
 
 The first fix used one lock for up to three buckets, and fenced whole tables beyond that. A part with an incomplete set of locks still fences its tables. The transaction's name could hold the buckets too, but the previous release could not parse it after a failover.
 
+The name now holds the footprint: see [commit-costs.md](../commit-costs.md).
+
 - **Cost.** One more prepared call before PREPARE, in the same round trip, with 3 locks for one shard key and at most 73. Not measured.
 - **Limit.** An inherited fence covers its keys in every table that a prepared transaction has locked, and those whole tables if the part wrote a reference table. A query that calls a function which reads any table waits for all fences in its buckets.
