@@ -2,6 +2,7 @@ package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ExchangeLimits;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -61,6 +62,11 @@ public interface ShardGateway extends ScatterGateway {
 
   /** Returns the shard that owns {@code bucket} by the routing table, which can be out of date. */
   int findOwner(int bucket);
+
+  /** Returns the number of agents with a primary shard, by the routing table. */
+  int countAgents();
+
+  ExchangeLimits getExchangeLimits();
 
   /** Runs a statement on the owner of one bucket. */
   CompletableFuture<Result> execute(int bucket, ShardCall call);
