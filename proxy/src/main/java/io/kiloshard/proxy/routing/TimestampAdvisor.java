@@ -30,6 +30,7 @@ final class TimestampAdvisor {
   private final LinkedHashMap<Integer, TimestampMargin> margins =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
+  private final TimestampMargin sharedMargin = new TimestampMargin(null);
   private final Map<Integer, Suspension> suspensionsByShardId = new HashMap<>();
 
   static TimestampAdvisor of(ShardClient client) {
@@ -41,7 +42,7 @@ final class TimestampAdvisor {
     if (margins.size() > MAX_STATEMENT_COUNT) {
       margins.pollFirstEntry();
     }
-    return margins.computeIfAbsent(first.sql().hashCode(), _ -> new TimestampMargin());
+    return margins.computeIfAbsent(first.sql().hashCode(), _ -> new TimestampMargin(sharedMargin));
   }
 
   /**

@@ -2,36 +2,51 @@ package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.clock.ClusterClock;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far ahead of the proxy's clock the timestamp of one statement lies, so that its first call
- * arrives before that time. A margin that is too large only delays the read, and one that is too
- * small repeats it, so the margin rises at once and falls slowly.
+ * arrives before that time. A margin that is too small repeats a read of busy rows, and one that is
+ * too large delays it and the writes beside it. The steps below settle where about one such read in
+ * 25 is repeated. See journal/timestamp-reads-in-the-proxy.md.
  */
-public final class TimestampMargin {
+final class TimestampMargin {
   /** Agents admit a timestamp this far ahead without a delay. */
-  private static final long INITIAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MIN_BUSY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   /** Agents refuse a timestamp that is a whole width ahead of their own clock. */
   private static final long MAX_NANOS = ClusterClock.MAX_WIDTH_NANOS / 2;
 
-  private static final long HEADROOM_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final int DECAY_DIVISOR = 16;
+  private static final int GROWTH_DIVISOR = 2;
+  private static final int BUSY_DECAY_DIVISOR = 64;
+  private static final int QUIET_DECAY_DIVISOR = 16;
 
-  private long nanos = INITIAL_NANOS;
+  private final @Nullable TimestampMargin shared;
+  private long nanos;
 
-  public long getNanos() {
+  /**
+   * @param shared if not null, supplies the first value, and learns from the same busy reads
+   */
+  TimestampMargin(@Nullable TimestampMargin shared) {
+    this.shared = shared;
+    nanos = shared == null ? MIN_BUSY_NANOS : shared.nanos;
+  }
+
+  long getNanos() {
     return nanos;
   }
 
-  /** {@code delayNanos} is the margin that a read would have needed. */
-  public void recordDelay(long delayNanos) {
-    recordUnusedMargin();
-    nanos = Math.clamp(delayNanos + delayNanos / 4 + HEADROOM_NANOS, nanos, MAX_NANOS);
+  /** Records a read that has hidden a commit, and would have needed {@code neededNanos}. */
+  void recordBusyRead(long neededNanos) {
+    long step = neededNanos > nanos ? nanos / GROWTH_DIVISOR : -nanos / BUSY_DECAY_DIVISOR;
+    nanos = Math.clamp(nanos + step, MIN_BUSY_NANOS, MAX_NANOS);
+    if (shared != null) {
+      shared.recordBusyRead(neededNanos);
+    }
   }
 
-  /** Records a read whose rows had no commit above its timestamp. */
-  void recordUnusedMargin() {
-    nanos -= nanos / DECAY_DIVISOR;
+  /** Records a read whose rows had no commit above its timestamp, and so needed no margin. */
+  void recordQuietRead() {
+    nanos -= nanos / QUIET_DECAY_DIVISOR;
   }
 }

@@ -142,9 +142,9 @@ final class TimestampRead {
    */
   boolean confirmTimestamp() {
     if (margin != null && hasHiddenCommit) {
-      margin.recordDelay(agentTime - proxyTime);
+      margin.recordBusyRead(agentTime - proxyTime);
     } else if (margin != null) {
-      margin.recordUnusedMargin();
+      margin.recordQuietRead();
     }
     margin = null;
     boolean isConfirmed = !hasHiddenCommit || agentTime <= requireNonNull(scope).timestamp();
