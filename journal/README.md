@@ -14,7 +14,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [statement-executor](statement-executor.md) | One loop repeats statements, with one savepoint and one budget. Redirects and pages repeat only a call |
 | [cluster-simulation](cluster-simulation.md) | The real proxy and agent run in virtual time, over a model of PostgreSQL's wire protocol |
 | [repeatable-read-at-a-timestamp](repeatable-read-at-a-timestamp.md) | The first shard chooses the timestamp. The others keep a short history, and retain the snapshot after 100 ms |
-| [timestamp-reads-in-the-proxy](timestamp-reads-in-the-proxy.md) | The first call decides; one agent confirms that the timestamp is not in the past |
+| [timestamp-reads-in-the-proxy](timestamp-reads-in-the-proxy.md) | The first call decides; quiet rows need no margin, and a quiet partition no snapshot |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
 | [busy-listing-cuts](busy-listing-cuts.md) | A page that waits for commits is copied first, so that later ones stay out of it |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
@@ -24,7 +24,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
-| [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads hold commits instead of importing snapshots |
+| [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads held commits instead of importing snapshots, until they read at a timestamp |
 | [id-scheme](id-scheme.md) | Leased segments of time; the clock is only a hint |
 | [failover](failover.md) | Stock streaming replication, with commits waiting for all promotable standbys |
 | [backups-at-full-size](backups-at-full-size.md) | Agents archive, restores fetch on demand, and the archive stores its schedule |

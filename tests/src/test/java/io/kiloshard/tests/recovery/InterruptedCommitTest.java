@@ -243,6 +243,8 @@ class InterruptedCommitTest {
       assertThat(cutRead.join()).isEqualTo(SqlState.OVERLOADED);
       assertThat(client.getView().getCutCounter(CutReason.CONFLICT).sum()).isPositive();
 
+      // After 53300, a proxy rejects new scatters for a short backoff.
+      Thread.sleep(500);
       read = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(connection, COUNT_HELD_ROWS));
       cutRead = readCut(tables);
       Thread.sleep(1000);
