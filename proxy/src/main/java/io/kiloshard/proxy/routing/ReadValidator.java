@@ -379,7 +379,7 @@ final class ReadValidator {
           start,
           needsHeldCut ? () -> startSeparateRound(round, shardId, statement, writes) : null);
     }
-    if (readSet.getRoundCount() == 1 && plan != null) {
+    if (readSet.getRoundCount() == 1 && plan != null && cut.fitsPlan(readSet, writes)) {
       startCut(round, plan);
     }
     if (!cut.coversRound(readSet, writes)) {

@@ -92,11 +92,15 @@ final class StatementCut {
 
   /** Whether the plan has foreseen the last round of {@code reads}, or no longer applies. */
   boolean coversRound(ReadSet reads, boolean writes) {
-    if (plan == null || isAbandoned) {
-      return true;
-    }
+    return plan == null
+        || isAbandoned
+        || (cut != null || !writes && exportedCut != null) && fitsPlan(reads, writes);
+  }
+
+  /** Whether there is a plan, and its cut would allow the last round of {@code reads}. */
+  boolean fitsPlan(ReadSet reads, boolean writes) {
     WritePattern pattern = reads.getWritePattern();
-    return (cut != null || !writes && exportedCut != null)
+    return plan != null
         && (!pattern.includes(WritePattern.WRITE_AFTER_WRITE) || plan.heldWriteMillis() > 0)
         && plan.tables().containsAll(reads.getTables())
         && (reads.getRoundCount() == 1 || plan.hasSeveralRounds())
