@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The rows and PostgreSQL transaction IDs of a shard's recent commits, by timestamp. Confined to
@@ -42,7 +43,7 @@ public final class TimestampHistory {
   private final long[] activationTimestampsByBucket = new long[Buckets.COUNT];
   private BucketSet ownedBuckets = BucketSet.EMPTY;
   private long lastMoveTimestamp;
-  private Runnable commitListener = () -> {};
+  private Consumer<WriteSet> commitListener = _ -> {};
 
   TimestampHistory(ShardClock clock) {
     this.clock = clock;
@@ -50,7 +51,7 @@ public final class TimestampHistory {
   }
 
   /** Sets what runs after the end of each commit. */
-  public void setCommitListener(Runnable listener) {
+  public void setCommitListener(Consumer<WriteSet> listener) {
     commitListener = listener;
   }
 
@@ -114,7 +115,7 @@ public final class TimestampHistory {
     return () -> {
       unfinishedCommits.remove(commit);
       commit.end.complete(null);
-      commitListener.run();
+      commitListener.accept(writes);
     };
   }
 
@@ -161,6 +162,13 @@ public final class TimestampHistory {
                         .mapToLong(commit -> commit.writes.getXid())
                         .filter(xid -> xid != 0)
                         .toArray()));
+  }
+
+  boolean mayHaveChangeBetween(long lowTimestamp, long highTimestamp) {
+    return lowTimestamp < forgottenTimestamp
+        || hasMoveAfter(lowTimestamp)
+        || listCommitsAfter(lowTimestamp, Footprint.ALL).stream()
+            .anyMatch(commit -> commit.timestamp <= highTimestamp);
   }
 
   private List<Commit> listCommitsAfter(long timestamp, Footprint rows) {

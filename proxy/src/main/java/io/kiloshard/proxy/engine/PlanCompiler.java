@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
 import io.kiloshard.sql.plan.BindLiteralsNode;
+import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.sql.plan.BindValueNode;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
@@ -158,6 +159,7 @@ final class PlanCompiler {
           new MapParametersOperator(node.sql()::selectParameters, compileNode(node.input()));
       case BindLiteralsNode node ->
           MapParametersOperator.bindLiterals(node.literals(), compileNode(node.input()));
+      case BindStreamNode node -> new BindStreamOperator(compileNode(node.input()));
       case BindValueNode node -> new BindValueOperator(node.value(), compileNode(node.input()));
       case SumShardsNode node ->
           new SumShardsOperator(node.measureSql(), compileNode(node.input()));

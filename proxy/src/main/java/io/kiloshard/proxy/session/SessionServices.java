@@ -5,6 +5,7 @@ import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.session.setting.SettingResolver;
+import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.proxy.transport.ShardClient;
 
 /** What the sessions of one event loop share. The clients belong to that loop. */
@@ -15,4 +16,5 @@ public record SessionServices(
     DdlEngine ddlEngine,
     TemporarySchemaCleaner temporarySchemaCleaner,
     SettingResolver settingResolver,
+    ReplicationSlots slots,
     ResultMemory resultMemory) {}

@@ -24,9 +24,8 @@ final class SettingParser {
     if (cursor.acceptTokens("session", "characteristics", "as", "transaction")) {
       return new Command.SetSessionCharacteristics(TransactionModes.parse(cursor));
     }
-    if (cursor.isAt("transaction", "snapshot")) {
-      throw SqlException.unsupported(
-          "SET TRANSACTION SNAPSHOT is not supported", "Read through a single connection.");
+    if (cursor.acceptTokens("transaction", "snapshot")) {
+      return new Command.ImportSnapshot(cursor.expectValue(TokenKind.STRING));
     }
     if (cursor.acceptTokens("transaction")) {
       return new Command.SetTransaction(TransactionModes.parse(cursor));

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.plan.BindLiteralsNode;
+import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.sql.plan.BindValueNode;
 import io.kiloshard.sql.plan.CheckViewsNode;
 import io.kiloshard.sql.plan.ChooseKeysetNode;
@@ -29,6 +30,7 @@ import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.rewrite.SchemaExports;
 import io.kiloshard.sql.rewrite.SessionRelations;
 import io.kiloshard.sql.rewrite.StatisticsRelations;
+import io.kiloshard.sql.rewrite.StreamRelations;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.syntax.CommonTable;
@@ -167,10 +169,7 @@ public final class StatementPlanner {
         ? null
         : () -> {
           Plan plan = planRewritten(statement, template.getSql(), template.getParameterTypes());
-          return LiteralTemplate.isEquivalent(
-                  statement.getStatement(),
-                  plan.description().parameterTypes(),
-                  context.getCatalog())
+          return template.isEquivalent(plan.description().parameterTypes(), context.getCatalog())
               ? new Plan(
                   new Description(new int[0], plan.description().fields()),
                   new BindLiteralsNode(template.getParameters(), plan.root()),
@@ -255,6 +254,15 @@ public final class StatementPlanner {
     if (sessionSql != null) {
       return () -> bindValue(planRewritten(statement, sessionSql), BindValueNode.Value.SESSION);
     }
+    String streamSql =
+        StreamRelations.replaceReferences(
+            analysis, statement.getTokens(), statement.getNextParameterNumber());
+    if (streamSql != null) {
+      return () -> {
+        Plan plan = planRewritten(statement, streamSql);
+        return plan.bindLastParameter(new BindStreamNode(plan.root()));
+      };
+    }
     String declaredSql =
         context.getCatalog().timeChecks().hasConstraints()
             ? DeclaredChecks.replaceReferences(analysis, statement.getTokens())
@@ -277,7 +285,7 @@ public final class StatementPlanner {
   private @Nullable Supplier<Plan> matchSystemFunctions(ParsedStatement statement) {
 
     String guardedSql =
-        RedirectedFunctions.replaceSetvalCalls(statement.getSql(), statement.getTokens());
+        RedirectedFunctions.replacePlainCalls(statement.getSql(), statement.getTokens());
     if (guardedSql != null) {
       return () -> planRewritten(statement, guardedSql);
     }
