@@ -48,9 +48,7 @@ record OverloadCheck(
       statement.cancellation =
           new SqlException(
                   SqlState.OVERLOADED,
-                  "shard "
-                      + shardId
-                      + " is slow, and too many of this client's connections wait for slow shards")
+                  "shard " + shardId + " is slow, and too many statements wait for it")
               .withHint("The statement was not applied. Retry it later.");
     }
   }

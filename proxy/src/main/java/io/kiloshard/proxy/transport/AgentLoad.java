@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.shard.ShardReply;
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.concurrent.Environment;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +22,10 @@ final class AgentLoad {
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
   private final Supplier<CompletableFuture<?>> probeSender;
   private final Runnable replyListener;
+
+  /** Null unless the agent's machine is reported as slow. */
+  private @Nullable StandingQueueLimit queueLimit;
+
   private int pendingCount;
   private boolean sampling;
   private long sampleStartNanos;
@@ -34,6 +40,27 @@ final class AgentLoad {
 
   boolean hasPendingRequests() {
     return pendingCount > 0;
+  }
+
+  /** Returns false if the agent, whose machine is slow, has a standing queue. */
+  boolean permitsSlowStatement() {
+    long nowNanos = Environment.getNanos();
+    if (queueLimit == null) {
+      queueLimit = new StandingQueueLimit(nowNanos);
+    }
+    return queueLimit.permitsRequest(nowNanos);
+  }
+
+  void removeQueueLimit() {
+    queueLimit = null;
+  }
+
+  private static <T> CompletableFuture<T> measureLatency(StandingQueueLimit limit, CompletableFuture<T> reply) {
+    StandingQueueLimit.Window window = limit.recordRequest();
+    long sendNanos = Environment.getNanos();
+    return reply.whenComplete(
+        (value, _) ->
+            limit.recordReply(window, value instanceof ShardReply.Completed, Environment.getNanos() - sendNanos));
   }
 
   boolean isDelayingRequests() {
@@ -53,7 +80,7 @@ final class AgentLoad {
       sampleStartNanos = Environment.getNanos();
     }
     stalls.recordRequest();
-    return reply.whenComplete(
+    return (queueLimit == null ? reply : measureLatency(queueLimit, reply)).whenComplete(
         (_, _) -> {
           pendingCount--;
           stalls.recordReply();

@@ -4,7 +4,7 @@ import java.util.Collection;
 
 /**
  * Rejects new statements for a shard that has stayed slow, while it delays requests and has its
- * share of the client's pool. See journal/slow-shard-share.md. Confined to the event loop.
+ * share of the client's pool, or while it has a standing queue. See journal/slow-shard-share.md. Confined to the event loop.
  */
 final class SlowShardLimit {
   /** This many sessions of a pool may wait for a machine that the controller reports as slow. */
@@ -31,13 +31,19 @@ final class SlowShardLimit {
   }
 
   boolean admitsStatement(ClientPools.Member session, String agentName, AgentLoad load) {
-    boolean isRejected =
-        view.getSlowMachines().reasonsByAgent().containsKey(agentName)
-            ? !session.permitsSlowWait(MIN_WAITER_COUNT) && load.isDelayingRequests()
-            : load.stalls.hasRecentStall()
-                && load.stalls.isStalled()
-                && !session.permitsSlowWait(MIN_UNCONFIRMED_WAITER_COUNT)
-                && areMostAgentsPrompt();
+    boolean isRejected;
+    if (view.getSlowMachines().reasonsByAgent().containsKey(agentName)) {
+      isRejected =
+          !load.permitsSlowStatement()
+              || !session.permitsSlowWait(MIN_WAITER_COUNT) && load.isDelayingRequests();
+    } else {
+      load.removeQueueLimit();
+      isRejected =
+          load.stalls.hasRecentStall()
+              && load.stalls.isStalled()
+              && !session.permitsSlowWait(MIN_UNCONFIRMED_WAITER_COUNT)
+              && areMostAgentsPrompt();
+    }
     if (isRejected) {
       session.recordRejection();
     }
