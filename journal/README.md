@@ -107,7 +107,9 @@ time. The [manual](../README.md#manual) describes today's.
 | [merchant-pages](merchant-pages.md) | Scatter, cache and global index compared |
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
-| [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses |
+| [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses, and a very slow one hands its listings over |
+| [slow-shard-share](slow-shard-share.md) | A shard that stays slow gets half of a client's pool, and a short queue |
+| [admission-pipeline](admission-pipeline.md) | One list of stages, one wait reason at a time, and the client's deadline |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |
 | [shard-planning](shard-planning.md) | Batches plan with the costs of cached pages |
 | [cold-caches](cold-caches.md) | Fixed costs are higher in a real run than in a loop |

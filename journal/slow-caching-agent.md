@@ -83,8 +83,7 @@ The last rule trades writes for pages, so an agent that never runs for two round
 With the busiest listing's agent stopped for 15 ms of every 20, the writes' p99 rose from 16 to 44 ms. At 45 ms of every 50, when that machine
 is also overloaded, it rose from 20 to 506 ms, and most pages failed (one run each on a busy host, without a run of the old code).
 
-A handover is the answer to that case. It was not built, because a late acknowledgement does not tell a slow machine from the agent of the
-busiest listing, and handing that listing over would only move the load and discard its rows. It needs the comparison of machines that a switchover needs too.
+A [handover](#handover) is the answer to that case. A late acknowledgement does not tell a slow machine from the agent of the busiest listing, so it needs the controller's comparison of machines.
 
 ## Deep pages
 
@@ -119,7 +118,7 @@ in ms, with the fault over without. The ceilings were 14,400 to 38,300 ops/s, be
 - `shard-add` misses the ratio of 1.5, although its p99 stays far below one stop. A growth without the fault was not run, so its own share is unknown.
 - The pages of a stopped agent also wait for every other agent that has revoked its leases. With two slow machines that is the second one's stop too.
 - The third run with 5 merchants took 140 cuts a second before its fault began, with a page p99 of 1.3 s, and recovered during the fault. The cause is unknown.
-- 16 shards, and 800 deep pages a second, have not been measured.
+- 16 shards have not been measured.
 
 | `bin/verify` with the shared cache | Operations | Faults | Violations |
 |---|--:|--:|--:|
@@ -130,8 +129,54 @@ in ms, with the fault over without. The ceilings were 14,400 to 38,300 ops/s, be
 Changes of different shards now overtake each other after a few milliseconds, where that needed an expired lease before. This made an older fault
 frequent: a late row replaced another shard's row with the same sort key.
 
+## Handover
+
+Proxies and agents compute a listing's agent from the routing table and the controller's list of slow machines, whose probation of 30 to 120 s is the hysteresis.
+A slow agent's listings spread over the others. It ends its subscriptions 500 ms after its last page, so that no write waits for it, and the next agent is the only watcher
+and gets whole rows. Any agent may cache any listing, so a disagreement costs only queries.
+
+At first (`8e692fe7`) every listed machine handed over. One run each, three clusters at a time on 10 or 11 CPUs each, p99 in ms with the fault over without:
+
+| Scenario | Writes | Point reads | Pages |
+|---|---|---|---|
+| `slow-200`, busiest cache | 54/51 | 38/46 | 244/63 |
+| The same with 5 merchants | 191/29 | 155/20 | 1,368/24 |
+| `rotating-200` | 63/33 | 47/24 | 255/23 |
+| `slow-200+shard-add` | 95/28 | 70/25 | 233/20 |
+| `shard-add` without a fault | 66/58 | 46/44 | 58/56 |
+| `deep-cursors` at 800 a second, without a fault | 73/33 | 65/23 | 61/28 |
+| `tenth-speed`, busiest cache | 496/35 | 317/26 | 5,210/25 |
+
+The guess was that a handover would also bring the pages under `slow-200` below one stop. It did not: the verdict comes after a third of the window, refills need the slow
+shard, and clients' cursors lie beyond a new listing. The worst seconds of these runs were those after the verdict. Revocation alone had ratios near 1, so an agent now
+hands over only if it loses three quarters of its time, or its network is slow. At `tenth-speed`, pages also needed [a short queue](slow-shard-share.md#a-standing-queue) on the slow shard.
+
+The deep cursors took no cut. They were 5,300 more shard queries a second beside 7,200 operations, so their ratio is probably that load.
+
+### Three races
+
+The handover's simulation evicts and creates listings far more often than the earlier ones. It found three wrong answers that need no handover,
+each in about one of 3,000 to 8,000 seeds. `ListingHandoverTest` has a seed that fails without each rule. With all three, 42,000 runs had no violation.
+
+| Race | Rule |
+|---|---|
+| A delayed batch has a row from a watch that has since ended. A later write goes to no watcher, the listing is read again, and the old row then replaces the new one | The batch that answers a poll only invalidates the partitions whose watches that poll has ended |
+| A cross-shard write is pending before a new listing's watch, and ends before the next batch can be sent, so the page never learns of it | That batch lists it anyway |
+| A listing is evicted while a page reads it from the shards. Its watch ends, and the page misses a cross-shard write between two queries | The end of a watch rejects the partition's pages in progress |
+
 ## What remains
 
-- **Renewals** of the 500 ms leases and heartbeats still connect every pair of agents. Only the new calls are linear. The lease could last many seconds if a new primary
-  revoked its predecessor's leases through the witnesses, but it would have to find every subscriber's term.
-- **The busiest listing** still has one agent. With 5 merchants the ceiling was 5 to 30% lower than that of the other cluster in five of six runs, and 62% lower in the noisy one. No profile shows why.
+**A write waits one round trip for its listing's agent.** On 8 VMs with round trips of 3 to 8 ms, that was the agents' largest wait, at 10 ms for each write. Neither design is built.
+
+| Design | Gain | Cost |
+|---|---|---|
+| Send the row as a pending write between a batch's statements and its COMMIT, and the outcome afterwards without waiting | The round trip overlaps the flush, so a write saves the shorter of the two | Twice the messages. A page waits for the outcomes of its listing's pending writes, which a busy listing always has |
+| Pages read at a timestamp. Changes carry theirs, and each batch a closed timestamp | Writes never wait, and leases, witnesses and the reply fence go away | A fresh page needs a closed timestamp from every shard, so it waits for the slowest, and pairs of agents exchange them every few milliseconds |
+
+**Renewals** of the 500 ms leases and heartbeats still connect every pair of agents: 4 messages for 1,000 operations at 64 shards, and 224 at 256. A page needs every shard's lease, so
+renewing only on demand saves nothing once each agent has four pages a second, and caching on fewer agents only divides the square. The lease could last many seconds if a new primary
+revoked its predecessor's leases through the witnesses, but it would have to find every subscriber's term, and the controller's fence would have to cover that lease.
+
+**The busiest listing** still has one agent. A merchant with 44% of the main job would send it 12,000 pages and 50,000 changes a second. Replicas of the listing would spread the pages, but multiply
+the changes and lose their rows, since several watchers must all query. A split by ranges of shards keeps one watcher for each shard and divides the changes, but every part gets every page,
+and all proxies must agree on the split. Neither is built. With 5 merchants on 8 shards the ceiling was 21,400 ops/s, against 14,200 and 17,500 for the two standard clusters beside it.

@@ -18,6 +18,9 @@ final class StandingQueueLimit {
   /** The backlog of one pause makes one window late. */
   private static final int MIN_LATE_WINDOW_COUNT = 2;
 
+  /** Fewer requests than this are late because they are large, as in a bulk load. */
+  private static final int MIN_QUEUE_LENGTH = 32;
+
   private static final int MIN_LIMIT = 4;
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
@@ -73,7 +76,7 @@ final class StandingQueueLimit {
     if (durationNanos < WINDOW_NANOS) {
       return;
     }
-    boolean isLate = completedCount > 0 && 4 * lateCount >= 3 * completedCount;
+    boolean isLate = current.pendingCount + previous.pendingCount >= MIN_QUEUE_LENGTH && completedCount > 0 && 4 * lateCount >= 3 * completedCount;
     lateWindowCount = isLate ? lateWindowCount + 1 : 0;
     limit =
         lateWindowCount >= MIN_LATE_WINDOW_COUNT || hasRejected

@@ -40,6 +40,16 @@ class StandingQueueLimitTest {
     assertThat(rejectedCount).isZero();
   }
 
+  @Test
+  void aFewLargeStatementsAreNoQueue() {
+    for (int round = 0; round < 10; round++) {
+      runLoad(16, 1, 0);
+      runLoad(900, 0, 0);
+      runLoad(16, 0, 1);
+    }
+    assertThat(rejectedCount).isZero();
+  }
+
   /** The two rates are those of arrivals and completions in each millisecond. */
   private void runLoad(int durationMillis, int arrivalRate, int capacity) {
     for (int millis = 0; millis < durationMillis; millis++) {
