@@ -46,8 +46,14 @@ final class PlanSettings {
   boolean isValidFor(SessionSettings target) {
     return settings != null
         && (discard == null || !discard.getCommandTag().isEmpty())
-        && (settings.equals(target)
-            || NEUTRAL_NAMES.containsAll(SettingCommands.findDifferences(settings, target)));
+        && (settings.equals(target) || adoptIfEquivalent(settings, target));
+  }
+
+  /** Makes the next comparison with {@code target} cheap. */
+  private boolean adoptIfEquivalent(SessionSettings current, SessionSettings target) {
+    boolean isEquivalent = NEUTRAL_NAMES.containsAll(SettingCommands.findDifferences(current, target));
+    settings = isEquivalent ? target : current;
+    return isEquivalent;
   }
 
   /** Appends the command after which the backend builds its plans again, under {@code target}. */

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.batch;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
@@ -57,6 +58,9 @@ final class StatementBatcher {
   /** Deadlines are rounded up to this, so that one wake-up of the loop serves several shards. */
   private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
+  /** Each batch compares its settings with those of backends that earlier queues have used. */
+  private static final Interner<SessionSettings> SETTINGS_INTERNER = Interner.newWeakInterner();
+
   private final ShardResources shard;
   private final SessionSettings settings;
   private final Consumer<PendingStatement> isolatedRunner;
@@ -84,9 +88,9 @@ final class StatementBatcher {
     boolean cachedPageCosts =
         shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_CACHED_PAGE_COSTS);
     this.settings =
-        new SessionSettings(settings.getUser(), cachedPageCosts ? PLANNER_COSTS : Map.of())
+        SETTINGS_INTERNER.intern(new SessionSettings(settings.getUser(), cachedPageCosts ? PLANNER_COSTS : Map.of())
             .withValues(settings.getValues())
-            .withValues(TIMEOUTS);
+            .withValues(TIMEOUTS));
     this.isolatedRunner = isolatedRunner;
   }
 

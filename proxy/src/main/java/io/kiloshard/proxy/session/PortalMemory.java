@@ -57,6 +57,9 @@ final class PortalMemory {
 
   private void setBytes(int key, long byteCount) {
     long countedBytes = byteCount < MIN_COUNTED_BYTES ? 0 : byteCount;
+    if (countedBytes == 0 && bytesByKey.isEmpty()) {
+      return;
+    }
     account.addBytes(countedBytes - bytesByKey.getOrDefault(key, 0L));
     if (countedBytes == 0) {
       bytesByKey.remove(key);
