@@ -58,7 +58,8 @@ public final class ProxyServer implements AutoCloseable {
     drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
     metrics = MetricsServer.start(config, node.name());
     group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
-    group.forEach(loop -> BusyPoller.install(loop, config));
+    // Backends on the same host share the CPUs of these loops.
+    group.forEach(loop -> BusyPoller.install(loop, config, () -> false));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
     clockSampler = ClockSampler.start(config, node.name(), metrics.getRegistry());
     var view = new ClusterView(clockSampler.getClock(), config);

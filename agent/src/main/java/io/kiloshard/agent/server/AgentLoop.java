@@ -61,8 +61,10 @@ public final class AgentLoop {
             AgentLoad.countHostLoops(agent),
             () -> AgentLoad.measureDemand(agent, loop),
             hostUtilization);
-    BusyPoller.install(loop, config);
     pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
+    // The pacer would count the polling as load.
+    BusyPoller.install(
+        loop, config, () -> pinner.getCpu() != LoopPinner.NO_CPU && pacer.getIntervalNanos() == 0);
   }
 
   /** Registers the request services of a shard that this loop owns. Blocks the caller. */

@@ -1,5 +1,6 @@
 package io.kiloshard.core.net;
 
+import java.util.function.BooleanSupplier;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
@@ -11,9 +12,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Polls instead of sleeping while an event loop serves one client in quick succession, because
- * waking an idle CPU takes longer than the request. See journal/one-client-latency.md. Confined to
- * the event loop.
+ * Polls instead of sleeping, because waking an idle CPU takes longer than a request. An event loop
+ * polls while it serves one client in quick succession, and within a {@link PollWindow} while it
+ * has a CPU to itself. See journal/one-client-latency.md. Confined to the event loop.
  */
 public final class BusyPoller implements SelectStrategy {
   /** With several clients, the work of one overlaps the wake-ups of the others. */
@@ -23,6 +24,8 @@ public final class BusyPoller implements SelectStrategy {
   private static final int LONG_WAIT_COST = 8;
 
   private static final int MAX_CREDIT = 3 * LONG_WAIT_COST;
+  private static final long MAX_WINDOW_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
   private static final FastThreadLocal<BusyPoller> CURRENT = new FastThreadLocal<>();
 
   /** Delegates to the poller of the calling loop, if it has one. */
@@ -37,22 +40,30 @@ public final class BusyPoller implements SelectStrategy {
 
   private final long timeoutNanos;
   private final LongSupplier nanoClock;
+  private final PollWindow window;
   private int lastClientHash;
   private long consecutiveRequestCount;
   private int credit;
   private boolean hasNewRequest;
   private long lastRequestNanos;
 
-  BusyPoller(long timeoutNanos, LongSupplier nanoClock) {
+  BusyPoller(long timeoutNanos, LongSupplier nanoClock, PollWindow window) {
+    this.window = window;
     this.timeoutNanos = timeoutNanos;
     this.nanoClock = nanoClock;
   }
 
-  /** Lets {@code loop} poll, unless the host has no CPU to spare for that. */
-  public static void install(EventExecutor loop, ClusterConfig config) {
+  /**
+   * Lets {@code loop} poll, unless the host has no CPU to spare for that.
+   *
+   * @param hasOwnCpu tells, on the loop, whether polling would take no other process's CPU time
+   */
+  public static void install(EventExecutor loop, ClusterConfig config, BooleanSupplier hasOwnCpu) {
     long timeoutNanos = TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BUSY_POLL_MICROS));
-    if (LoopPinner.isHostLarge()) {
-      loop.execute(() -> CURRENT.set(new BusyPoller(timeoutNanos, System::nanoTime)));
+    if (timeoutNanos > 0 && LoopPinner.isHostSuitable()) {
+      var window = new PollWindow(Math.min(timeoutNanos, MAX_WINDOW_NANOS), System::nanoTime, hasOwnCpu);
+      long clientTimeoutNanos = LoopPinner.isHostLarge() ? timeoutNanos : 0;
+      loop.execute(() -> CURRENT.set(new BusyPoller(clientTimeoutNanos, System::nanoTime, window)));
     }
   }
 
@@ -76,17 +87,22 @@ public final class BusyPoller implements SelectStrategy {
   @SuppressWarnings("ThreadPriorityCheck") // The yield only affects latency.
   public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
     if (hasTasks) {
+      window.recordWork();
       return selectNow.get();
     }
-    if (!shouldPoll()) {
+    if (!shouldPollForClient() && !window.shouldPoll()) {
       return SELECT;
     }
     // Linux often queues the receiver of a message on its sender's CPU.
     Thread.yield();
-    return selectNow.get();
+    int eventCount = selectNow.get();
+    if (eventCount > 0) {
+      window.recordWork();
+    }
+    return eventCount;
   }
 
-  private boolean shouldPoll() {
+  private boolean shouldPollForClient() {
     if (consecutiveRequestCount < MIN_CONSECUTIVE_REQUEST_COUNT) {
       return false;
     }
