@@ -67,6 +67,8 @@ public final class StatusCollector {
         state.getCachedJobErrors(),
         listTransactions(table),
         listOldTransactions(table),
+        (isConnected ? state.readSlots() : state.getCachedSlots())
+            .describeSlots(System.currentTimeMillis()),
         listHotRows(table),
         listSlowMachines(table));
   }

@@ -188,6 +188,11 @@ public final class SessionGateway extends RoutingGateway {
     return transaction == null ? CompletableFuture.allOf() : transaction.takeSnapshot(settings);
   }
 
+  /** Gives a REPEATABLE READ transaction the state at {@code timestamp}, which is retained. */
+  public CompletableFuture<?> importSnapshot(long timestamp) {
+    return Objects.requireNonNull(transaction).importSnapshot(timestamp);
+  }
+
   StatementState startAttempt(@Nullable ReadPlan readPlan, StatementSavepoint savepoint) {
     statement = new StatementState(this, readPlan, savepoint);
     return statement;
