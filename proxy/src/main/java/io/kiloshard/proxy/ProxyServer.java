@@ -1,5 +1,6 @@
 package io.kiloshard.proxy;
 
+import io.kiloshard.proxy.frontend.ProxyLoops;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -58,7 +59,8 @@ public final class ProxyServer implements AutoCloseable {
   private ProxyServer(ClusterConfig config, NodeConfig node) {
     drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
     metrics = MetricsServer.start(config, node.name());
-    group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
+    var loops = new ProxyLoops(config, node);
+    group = loops.getGroup();
     // Backends on the same host share the CPUs of these loops.
     group.forEach(loop -> BusyPoller.install(loop, config, () -> false));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
@@ -94,7 +96,7 @@ public final class ProxyServer implements AutoCloseable {
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
         new SqlListener(
-            config, node, group, services::get, metrics.getRegistry(), methods, controlClient);
+            config, node, loops, services::get, metrics.getRegistry(), methods, controlClient);
     rpcServer = RpcServer.start(group, node.getListenAddress(node.rpcPort()), security, methods);
     CompletableFuture<?> catalog = shardClient.loadCatalog();
     CompletableFuture<?> analysis =

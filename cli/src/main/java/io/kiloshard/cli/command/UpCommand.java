@@ -160,7 +160,10 @@ final class UpCommand implements Callable<Integer> {
       topology.addShard(standbyCount, false);
     }
     NodeProbe.checkPortsFree(topology.getNodes());
-    int eventLoopCount = Math.clamp(coreCount / CORES_PER_PROXY_EVENT_LOOP / proxyCount, 1, 16);
+    long hostLoopCount = Math.round((double) coreCount / CORES_PER_PROXY_EVENT_LOOP);
+    int eventLoopCount = Math.clamp(hostLoopCount / proxyCount, 1, 16);
+    // Many clients accept only one URL. With more proxies, the spare loops would add up.
+    int spareLoopCount = proxyCount == 2 ? Math.clamp(hostLoopCount - eventLoopCount, 0, 16) : 0;
     int agentLoopCount =
         Math.clamp(Math.round((double) coreCount / CORES_PER_AGENT_EVENT_LOOP / agents), 1, 16);
     Path directory = options.dataDirectory.toAbsolutePath().normalize();
@@ -172,6 +175,8 @@ final class UpCommand implements Callable<Integer> {
                 Map.of(
                     Setting.PROXY_EVENT_LOOPS,
                     Integer.toString(eventLoopCount),
+                    Setting.PROXY_SPARE_EVENT_LOOPS,
+                    Integer.toString(spareLoopCount),
                     Setting.AGENT_EVENT_LOOPS,
                     Integer.toString(agentLoopCount)))
             .withOverrides(settings, postgresParameters);

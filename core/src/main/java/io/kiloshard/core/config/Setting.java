@@ -9,6 +9,8 @@ public enum Setting {
 
   /** Event loop threads of each proxy. */
   PROXY_EVENT_LOOPS(2, 1, 256),
+  /** Further ones, which get new sessions only while the host's other proxies have almost none. */
+  PROXY_SPARE_EVENT_LOOPS(0, 0, 256),
   /** Client sessions of each proxy. */
   PROXY_MAX_CONNECTIONS(10_000, 1, 1_000_000),
   /** How long a stopping proxy waits for open transactions. */

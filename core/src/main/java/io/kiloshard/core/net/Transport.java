@@ -1,5 +1,8 @@
 package io.kiloshard.core.net;
 
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import io.netty.util.concurrent.EventExecutorChooserFactory;
+import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -47,9 +50,16 @@ public final class Transport {
   private Transport() {}
 
   public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
+    return createEventLoopGroup(threadName, threadCount, DefaultEventExecutorChooserFactory.INSTANCE);
+  }
+
+  /** The same, with the rule by which the group assigns a loop to each new channel. */
+  public static EventLoopGroup createEventLoopGroup(
+      String threadName, int threadCount, EventExecutorChooserFactory chooserFactory) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
-        new DefaultThreadFactory(threadName, true),
+        new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)),
+        chooserFactory,
         EPOLL
             ? EpollIoHandler.newFactory(0, () -> BusyPoller.STRATEGY)
             : NioIoHandler.newFactory());

@@ -32,7 +32,7 @@ public final class SqlListener {
   public SqlListener(
       ClusterConfig config,
       NodeConfig node,
-      EventLoopGroup group,
+      ProxyLoops loops,
       Function<EventLoop, SessionServices> services,
       MeterRegistry registry,
       ControlMethods methods,
@@ -67,6 +67,7 @@ public final class SqlListener {
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
+ loops.trackConnection(channel);
             channel
                 .pipeline()
                 .addLast(
@@ -75,7 +76,7 @@ public final class SqlListener {
         };
     serverChannel =
         Transport.bindServer(
-            Transport.createServerBootstrap(group)
+            Transport.createServerBootstrap(loops.getGroup())
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(initializer),
             node.getListenAddress(node.port()));
