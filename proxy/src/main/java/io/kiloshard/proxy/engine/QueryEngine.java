@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -21,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** Turns the text of a data statement into a planned query. One instance serves all event loops. */
 public final class QueryEngine {
 
+  private static final int MAX_UNUSABLE_TEMPLATE_COUNT = 128;
+
   private final PlanCache cache;
+  private final Cache<PlanCache.Key, Boolean> unusableTemplates =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_UNUSABLE_TEMPLATE_COUNT).build();
   private final UniqueKeyCompiler uniqueKeyCompiler;
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;
@@ -81,8 +87,7 @@ public final class QueryEngine {
    */
   public @Nullable PreparedQuery bindCachedTemplate(
       QueryContext context, LiteralTemplate template) {
-    PlanCache.Key key =
-        PlanCache.createKey(context, template.getSql(), template.getParameterTypes());
+    PlanCache.Key key = createKey(context, template);
     PlanCache.Entry entry = cache.findPlan(key, context.getGateway().listEarlierCatalogs());
     if (entry == null) {
       return null;
@@ -93,6 +98,19 @@ public final class QueryEngine {
             new Description(new int[0], description.fields()),
             MapParametersOperator.bindLiterals(template.getParameters(), entry.query().root()))
         : null;
+  }
+
+  /** Records that {@code template} has no plan that {@link #bindCachedTemplate} can return. */
+  public void recordUnusableTemplate(QueryContext context, LiteralTemplate template) {
+    unusableTemplates.put(createKey(context, template), true);
+  }
+
+  public boolean isTemplateUnusable(QueryContext context, LiteralTemplate template) {
+    return unusableTemplates.getIfPresent(createKey(context, template)) != null;
+  }
+
+  private static PlanCache.Key createKey(QueryContext context, LiteralTemplate template) {
+    return PlanCache.createKey(context, template.getSql(), template.getParameterTypes());
   }
 
   /** See {@link StatementPlanner#planUnclaimedWrite}. */

@@ -145,7 +145,7 @@ public final class ClientStatement {
   }
 
   /** Tests for an error that a repetition of the description would get again. */
-  private static boolean isStatementError(SqlException error) {
+  static boolean isStatementError(SqlException error) {
     return !(error instanceof StaleCatalogException)
         && Stream.of("0A", "22", "3F", "42").anyMatch(error.getSqlState()::startsWith);
   }

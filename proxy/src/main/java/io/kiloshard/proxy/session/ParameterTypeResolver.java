@@ -242,12 +242,8 @@ final class ParameterTypeResolver {
   /** Only the first plan resolves the declared OIDs, which change when the home bucket moves. */
   CompletableFuture<PreparedQuery> planFirstQuery(Session session, String sql) {
     LiteralTemplate template = text.template();
-    PreparedQuery bound =
-        template != null && declaredTypes.length == 0 && sql.equals(text.sql())
-            ? session.getServices().queryEngine().bindCachedTemplate(session, template)
-            : null;
-    if (bound != null) {
-      return completedFuture(bound);
+    if (template != null && declaredTypes.length == 0 && sql.equals(text.sql())) {
+      return TemplateQueries.planTemplate(session, template, () -> planQuery(session, sql, declaredTypes));
     }
     if (!declaresOids()) {
       return planQuery(session, sql, declaredTypes);

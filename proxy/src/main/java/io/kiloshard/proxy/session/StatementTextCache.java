@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import java.util.Objects;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.sql.planner.ParsedStatement;
@@ -22,7 +23,10 @@ final class StatementTextCache {
   private static final int ENTRY_WEIGHT = 128;
 
   /** Variants differ in a number's type, or in a literal that stays in the template. */
-  private static final int MAX_VARIANT_COUNT = 8;
+  private static final int MAX_VARIANT_COUNT = 16;
+
+  /** Nested literals become parameters once this many earlier variants differ only in literals. */
+  private static final int MIN_EXAMPLE_COUNT = 8;
 
   private record Entry(String query, StatementText text, @Nullable LiteralPattern pattern) {
     @Nullable StatementText matchQuery(String other) {
@@ -65,10 +69,11 @@ final class StatementTextCache {
     if (query.length() >= MAX_QUERY_LENGTH || text.isDdl() || text.isCopy()) {
       return text;
     }
+    int shapeHash = LiteralPattern.hashShape(query);
     LiteralTemplate template =
         text.runsInProxy() || text.mayReadProxySetting()
             ? null
-            : ParsedStatement.findSharedTemplate(text.sql());
+            : findTemplate(query, text.sql(), entriesByShape.asMap().getOrDefault(shapeHash, List.of()));
     Entry entry =
         template == null
             ? new Entry(query, text, null)
@@ -78,11 +83,23 @@ final class StatementTextCache {
                 new LiteralPattern(query, template));
     entriesByShape
         .asMap()
-        .merge(
-            LiteralPattern.hashShape(query),
+        .merge(shapeHash,
             List.of(entry),
             (older, added) ->
                 Stream.concat(added.stream(), older.stream()).limit(MAX_VARIANT_COUNT).toList());
     return entry.text();
+  }
+
+  private static @Nullable LiteralTemplate findTemplate(String query, String sql, List<Entry> variants) {
+    LiteralTemplate widest =
+        variants.size() < MIN_EXAMPLE_COUNT ? null : ParsedStatement.findSharedTemplate(sql, _ -> true);
+    if (widest == null) {
+      return ParsedStatement.findSharedTemplate(sql);
+    }
+    var pattern = new LiteralPattern(query, widest);
+    List<LiteralTemplate> examples =
+        variants.stream().map(variant -> pattern.matchText(variant.query)).filter(Objects::nonNull).toList();
+    return ParsedStatement.findSharedTemplate(
+        sql, examples.size() < MIN_EXAMPLE_COUNT ? null : pattern.findVaryingLiterals(examples)::contains);
   }
 }

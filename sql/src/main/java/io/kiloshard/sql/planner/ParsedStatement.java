@@ -1,5 +1,7 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.syntax.Span;
+import java.util.function.Predicate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
@@ -87,18 +89,27 @@ public final class ParsedStatement {
    * Returns null if there is none, or if {@code sql} is invalid.
    */
   public static @Nullable LiteralTemplate findSharedTemplate(String sql) {
+    return findSharedTemplate(sql, null);
+  }
+
+  /** The same, with the nested literals whose spans pass {@code nestedFilter}. */
+  public static @Nullable LiteralTemplate findSharedTemplate(String sql, @Nullable Predicate<Span> nestedFilter) {
     try {
-      return new ParsedStatement(sql, new int[0], Catalog.createInitial(List.of()), List.of())
-          .findSharedTemplate();
+      var parsed = new ParsedStatement(sql, new int[0], Catalog.createInitial(List.of()), List.of());
+      return parsed.allowsSharedTemplate() && parsed.countParameters() == 0
+          ? LiteralExtractor.extractLiterals(sql, parsed.getStatement(), nestedFilter)
+          : null;
     } catch (SqlException reportedByPlanner) {
       return null;
     }
   }
 
   @Nullable LiteralTemplate findSharedTemplate() {
-    return getTokens().isEmpty() || getTokens().getFirst().is("explain") || needsLiterals()
-        ? null
-        : extractTemplate();
+    return allowsSharedTemplate() ? extractTemplate() : null;
+  }
+
+  private boolean allowsSharedTemplate() {
+    return !getTokens().isEmpty() && !getTokens().getFirst().is("explain") && !needsLiterals();
   }
 
   /** Makes the literals stay, because parameters would mean something else. */

@@ -1,5 +1,8 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.CommonTable;
+import java.util.function.Predicate;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.Literal;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates a {@link LiteralTemplate}. It replaces a literal only where PostgreSQL types a parameter
  * in the same way, and never in a clause whose expressions must match those of another.
+ *
+ * <p>Nested literals are those in subqueries, join conditions, ON CONFLICT, CASE and function
+ * calls. They are replaced only on request, because most are constants that improve the plan.
  */
 public final class LiteralExtractor {
   private static final int MAX_LITERAL_COUNT = 1_000;
@@ -59,11 +65,27 @@ public final class LiteralExtractor {
           "uuid",
           "varchar");
 
+  /** Common functions whose arguments neither the proxy nor PostgreSQL's parser interprets. */
+  private static final Set<String> PLAIN_FUNCTION_NAMES =
+      Set.of("abs", "array_append", "array_remove", "btrim", "coalesce", "date_trunc", "decode",
+          "greatest", "jsonb_set", "least", "left", "lower", "md5", "nullif", "plainto_tsquery", "replace",
+          "right", "round", "starts_with", "strpos", "substr", "to_date", "to_timestamp", "to_tsquery",
+          "upper", "websearch_to_tsquery");
+
+  private final String sql;
   private final Splicer splicer;
+
+  /** Selects nested literals by their spans. Null to select none. */
+  private final @Nullable Predicate<Span> nestedFilter;
+
+  private boolean isNested;
+  private boolean hasNestedLiterals;
   private final List<Literal> literals = new ArrayList<>();
   private final List<Integer> types = new ArrayList<>();
 
-  private LiteralExtractor(String sql) {
+  private LiteralExtractor(String sql, @Nullable Predicate<Span> nestedFilter) {
+    this.sql = sql;
+    this.nestedFilter = nestedFilter;
     this.splicer = new Splicer(sql);
   }
 
@@ -71,7 +93,13 @@ public final class LiteralExtractor {
    * Returns null if {@code statement}, which must have no parameter, has no literal or too many.
    */
   public static @Nullable LiteralTemplate extractLiterals(String sql, Statement statement) {
-    var extractor = new LiteralExtractor(sql);
+    return extractLiterals(sql, statement, null);
+  }
+
+  /** The same, with the nested literals whose spans pass {@code nestedFilter}. */
+  public static @Nullable LiteralTemplate extractLiterals(
+      String sql, Statement statement, @Nullable Predicate<Span> nestedFilter) {
+    var extractor = new LiteralExtractor(sql, nestedFilter);
     extractor.visitStatement(statement);
     return extractor.literals.isEmpty() || extractor.literals.size() > MAX_LITERAL_COUNT
         ? null
@@ -79,7 +107,8 @@ public final class LiteralExtractor {
             extractor.splicer.renderSpan(new Span(0, sql.length())),
             extractor.types.stream().mapToInt(Integer::intValue).toArray(),
             extractor.literals,
-            statement);
+            statement,
+            extractor.hasNestedLiterals);
   }
 
   private void visitStatement(Statement statement) {
@@ -88,24 +117,84 @@ public final class LiteralExtractor {
         if (query.body() instanceof QueryBody.Select select) {
           visitValue(select.where());
         }
+        visitNested(() -> visitSubqueries(query.body()));
         // LIMIT stays: it rarely varies, and a generic plan needs its value.
         visitValue(query.offset());
       }
       case Modification modification -> {
         modification.assignments().forEach(assignment -> visitValue(assignment.value()));
         visitValue(modification.where());
+        visitNested(() -> modification.from().forEach(this::visitFromItem));
       }
       case Insert insert -> {
         if (insert.source() != null && insert.source().body() instanceof QueryBody.Values rows) {
           rows.rows().forEach(row -> row.cells().forEach(this::visitValue));
         }
+        visitNested(() -> visitInsertClauses(insert));
       }
+    }
+    for (CommonTable table : statement.with()) {
+      if (table.body() instanceof Query query) {
+        visitNested(() -> visitStatement(query));
+      }
+    }
+  }
+
+  private void visitNested(Runnable visit) {
+    if (nestedFilter != null) {
+      boolean wasNested = isNested;
+      isNested = true;
+      visit.run();
+      isNested = wasNested;
+    }
+  }
+
+  private void visitSubqueries(QueryBody body) {
+    if (body instanceof QueryBody.SetOperation operation) {
+      operation.operands().forEach(this::visitStatement);
+    } else if (body instanceof QueryBody.Select select) {
+      select.from().forEach(this::visitFromItem);
+      if (select.groupBy().isEmpty() && !select.isDistinct()) {
+        select.items().forEach(item -> visitSelectItem(item.expression()));
+      }
+    }
+  }
+
+  private void visitSelectItem(Expression expression) {
+    if (expression instanceof Expression.Subquery subquery) {
+      visitStatement(subquery.query());
+    } else {
+      expression.getChildren().forEach(this::visitSelectItem);
+    }
+  }
+
+  private void visitFromItem(FromItem item) {
+    if (item instanceof FromItem.DerivedTable table) {
+      visitStatement(table.query());
+    } else if (item instanceof FromItem.Join join) {
+      visitFromItem(join.left());
+      visitFromItem(join.right());
+      // PostgreSQL can plan some conditions of a FULL JOIN only if it folds them to constants.
+      if (join.type() != FromItem.JoinType.FULL) {
+        visitValue(join.condition());
+      }
+    }
+  }
+
+  private void visitInsertClauses(Insert insert) {
+    if (insert.source() != null) {
+      visitStatement(insert.source());
+    }
+    if (insert.onConflict() != null) {
+      insert.onConflict().assignments().forEach(assignment -> visitValue(assignment.value()));
+      visitValue(insert.onConflict().where());
     }
   }
 
   /** Visits an expression whose context gives a type to an untyped string. */
   private void visitValue(@Nullable Expression expression) {
     switch (expression) {
+      case Literal literal when !isSelected(literal) -> {}
       case Literal literal when literal.kind() == LiteralKind.STRING ->
           splicer.replaceSpan(literal.span(), addParameter(literal, TypeOids.UNSPECIFIED));
       case Literal literal when literal.kind() == LiteralKind.NUMBER -> {
@@ -115,7 +204,13 @@ public final class LiteralExtractor {
         }
       }
       case Expression.Cast cast when !cast.hasModifier() -> visitCast(cast);
+      case Expression.Cast cast when !(cast.operand() instanceof Literal) ->
+          visitNested(() -> visitValue(cast.operand()));
       case Operation operation -> visitOperation(operation);
+      case Expression.Subquery subquery -> visitNested(() -> visitStatement(subquery.query()));
+      case Expression.FunctionCall call
+          when call.names().size() == 1 && PLAIN_FUNCTION_NAMES.contains(call.getName()) ->
+          visitNested(() -> call.arguments().forEach(this::visitValue));
       case null, default -> {}
     }
   }
@@ -128,7 +223,8 @@ public final class LiteralExtractor {
     if (operand.end() < cast.span().end()) {
       visitValue(cast.operand());
     } else if (List.of("timestamptz", "timestamp", "date", "uuid").contains(cast.typeName())
-        && ((Literal) cast.operand()).kind() == LiteralKind.STRING) {
+        && ((Literal) cast.operand()).kind() == LiteralKind.STRING
+        && isSelected((Literal) cast.operand())) {
       String parameter = addParameter((Literal) cast.operand(), TypeOids.UNSPECIFIED);
       splicer.replaceSpan(cast.span(), parameter + "::" + cast.typeName());
     }
@@ -147,14 +243,26 @@ public final class LiteralExtractor {
         // BETWEEN, IN and IS NULL give their first operand several types or none.
         if (!(first instanceof Literal)) {
           visitValue(first);
+        } else if (isFollowedByConcatenation(first)) {
+          visitNested(() -> visitValue(first));
         }
         for (Expression operand : operands.subList(1, operands.size())) {
           (comparesFields && isRow(operand) ? operand.getChildren() : List.of(operand))
               .forEach(this::visitValue);
         }
       }
+      case EXISTS, ARRAY_QUERY, CASE, CASE_WITH_ELSE -> visitNested(() -> operands.forEach(this::visitValue));
+      case IN_QUERY -> visitNested(() -> visitValue(operands.getLast()));
       default -> {}
     }
+  }
+
+  private boolean isFollowedByConcatenation(Expression operand) {
+    return sql.startsWith("||", operand.span().end()) || sql.startsWith(" ||", operand.span().end());
+  }
+
+  private boolean isSelected(Literal literal) {
+    return !isNested || nestedFilter != null && nestedFilter.test(literal.span());
   }
 
   private static boolean isRow(Expression expression) {
@@ -162,6 +270,7 @@ public final class LiteralExtractor {
   }
 
   private String addParameter(Literal literal, int type) {
+    hasNestedLiterals |= isNested;
     literals.add(literal);
     types.add(type);
     return "$" + literals.size();

@@ -1,5 +1,9 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.sql.syntax.Span;
+import java.util.stream.Collectors;
+import java.util.Arrays;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.shard.Parameters;
@@ -117,6 +121,15 @@ public final class LiteralPattern {
         ? new LiteralTemplate(
             template, new Parameters(original.formats(), values, original.resultFormats()))
         : null;
+  }
+
+  /** Returns the spans of the parsed text's literals that have another value in one of {@code matches}. */
+  public Set<Span> findVaryingLiterals(List<LiteralTemplate> matches) {
+    byte[][] values = template.getParameters().values();
+    return IntStream.range(0, values.length)
+        .filter(index -> matches.stream().anyMatch(match -> !Arrays.equals(match.getParameters().values()[index], values[index])))
+        .mapToObj(index -> template.getLiterals().get(index).span())
+        .collect(Collectors.toSet());
   }
 
   private static List<Integer> sortIndexesByOffset(List<Literal> literals) {

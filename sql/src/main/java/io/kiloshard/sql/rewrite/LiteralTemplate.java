@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
@@ -22,23 +23,27 @@ public final class LiteralTemplate {
   private final List<Literal> literals;
 
   private final Parameters parameters;
+  private final boolean hasNestedLiterals;
   private final boolean isQuery;
 
-  /** Null unless the statement is an UPDATE or a DELETE. */
+  /** Null unless a parameter can be in a SET clause. */
   private final @Nullable String modifiedTableName;
 
   private final List<String> assignedColumnNames;
 
-  LiteralTemplate(String sql, int[] parameterTypes, List<Literal> literals, Statement statement) {
+  LiteralTemplate(String sql, int[] parameterTypes, List<Literal> literals, Statement statement, boolean hasNestedLiterals) {
+    this.hasNestedLiterals = hasNestedLiterals;
     this.sql = sql;
     this.parameterTypes = parameterTypes;
     this.literals = literals;
     parameters = Parameters.ofText(literals.stream().map(Literal::value).toArray(String[]::new));
     isQuery = statement instanceof Query;
     modifiedTableName =
-        statement instanceof Modification modification
-            ? modification.table().names().getLast()
-            : null;
+        switch (statement) {
+          case Modification modification -> modification.table().names().getLast();
+          case Insert insert when hasNestedLiterals -> insert.table().names().getLast();
+          default -> null;
+        };
     assignedColumnNames =
         statement.getAssignments().stream()
             .flatMap(assignment -> assignment.columns().stream())
@@ -51,6 +56,7 @@ public final class LiteralTemplate {
     parameterTypes = other.parameterTypes;
     literals = other.literals;
     this.parameters = parameters;
+    hasNestedLiterals = other.hasNestedLiterals;
     isQuery = other.isQuery;
     modifiedTableName = other.modifiedTableName;
     assignedColumnNames = other.assignedColumnNames;
@@ -66,6 +72,14 @@ public final class LiteralTemplate {
 
   public Parameters getParameters() {
     return parameters;
+  }
+
+  /**
+   * Whether the template replaces nested literals, as {@link LiteralExtractor} defines them. It can
+   * then be invalid although its statement is valid.
+   */
+  public boolean hasNestedLiterals() {
+    return hasNestedLiterals;
   }
 
   List<Literal> getLiterals() {
