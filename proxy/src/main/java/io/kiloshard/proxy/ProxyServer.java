@@ -1,6 +1,5 @@
 package io.kiloshard.proxy;
 
-import io.kiloshard.proxy.frontend.ProxyLoops;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -26,6 +25,7 @@ import io.kiloshard.proxy.ddl.MembershipService;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
+import io.kiloshard.proxy.frontend.ProxyLoops;
 import io.kiloshard.proxy.frontend.SqlListener;
 import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.ResultMemory;

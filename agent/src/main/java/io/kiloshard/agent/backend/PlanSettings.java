@@ -51,7 +51,8 @@ final class PlanSettings {
 
   /** Makes the next comparison with {@code target} cheap. */
   private boolean adoptIfEquivalent(SessionSettings current, SessionSettings target) {
-    boolean isEquivalent = NEUTRAL_NAMES.containsAll(SettingCommands.findDifferences(current, target));
+    boolean isEquivalent =
+        NEUTRAL_NAMES.containsAll(SettingCommands.findDifferences(current, target));
     settings = isEquivalent ? target : current;
     return isEquivalent;
   }

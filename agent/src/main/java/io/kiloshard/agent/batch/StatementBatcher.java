@@ -88,9 +88,10 @@ final class StatementBatcher {
     boolean cachedPageCosts =
         shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_CACHED_PAGE_COSTS);
     this.settings =
-        SETTINGS_INTERNER.intern(new SessionSettings(settings.getUser(), cachedPageCosts ? PLANNER_COSTS : Map.of())
-            .withValues(settings.getValues())
-            .withValues(TIMEOUTS));
+        SETTINGS_INTERNER.intern(
+            new SessionSettings(settings.getUser(), cachedPageCosts ? PLANNER_COSTS : Map.of())
+                .withValues(settings.getValues())
+                .withValues(TIMEOUTS));
     this.isolatedRunner = isolatedRunner;
   }
 

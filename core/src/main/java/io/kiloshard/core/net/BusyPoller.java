@@ -1,6 +1,5 @@
 package io.kiloshard.core.net;
 
-import java.util.function.BooleanSupplier;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
@@ -9,6 +8,7 @@ import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -61,7 +61,8 @@ public final class BusyPoller implements SelectStrategy {
   public static void install(EventExecutor loop, ClusterConfig config, BooleanSupplier hasOwnCpu) {
     long timeoutNanos = TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BUSY_POLL_MICROS));
     if (timeoutNanos > 0 && LoopPinner.isHostSuitable()) {
-      var window = new PollWindow(Math.min(timeoutNanos, MAX_WINDOW_NANOS), System::nanoTime, hasOwnCpu);
+      var window =
+          new PollWindow(Math.min(timeoutNanos, MAX_WINDOW_NANOS), System::nanoTime, hasOwnCpu);
       long clientTimeoutNanos = LoopPinner.isHostLarge() ? timeoutNanos : 0;
       loop.execute(() -> CURRENT.set(new BusyPoller(clientTimeoutNanos, System::nanoTime, window)));
     }

@@ -1,8 +1,5 @@
 package io.kiloshard.core.net;
 
-import io.netty.util.concurrent.ThreadPerTaskExecutor;
-import io.netty.util.concurrent.EventExecutorChooserFactory;
-import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -23,7 +20,10 @@ import io.netty.channel.socket.nio.NioDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutorChooserFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -50,7 +50,8 @@ public final class Transport {
   private Transport() {}
 
   public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
-    return createEventLoopGroup(threadName, threadCount, DefaultEventExecutorChooserFactory.INSTANCE);
+    return createEventLoopGroup(
+        threadName, threadCount, DefaultEventExecutorChooserFactory.INSTANCE);
   }
 
   /** The same, with the rule by which the group assigns a loop to each new channel. */

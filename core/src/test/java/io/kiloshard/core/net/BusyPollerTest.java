@@ -12,7 +12,10 @@ class BusyPollerTest {
   private long nowNanos;
   private boolean hasOwnCpu;
   private final BusyPoller poller =
-      new BusyPoller(TIMEOUT_NANOS, () -> nowNanos, new PollWindow(WINDOW_NANOS, () -> nowNanos, () -> hasOwnCpu));
+      new BusyPoller(
+          TIMEOUT_NANOS,
+          () -> nowNanos,
+          new PollWindow(WINDOW_NANOS, () -> nowNanos, () -> hasOwnCpu));
 
   @Test
   void pollsForOneFastClientUntilTheTimeout() throws Exception {

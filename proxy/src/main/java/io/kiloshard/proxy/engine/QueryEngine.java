@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.engine;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Cache;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
@@ -27,7 +27,10 @@ public final class QueryEngine {
 
   private final PlanCache cache;
   private final Cache<PlanCache.Key, Boolean> unusableTemplates =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_UNUSABLE_TEMPLATE_COUNT).build();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_UNUSABLE_TEMPLATE_COUNT)
+          .build();
   private final UniqueKeyCompiler uniqueKeyCompiler;
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;

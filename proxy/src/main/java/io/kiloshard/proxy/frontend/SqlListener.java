@@ -16,7 +16,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -67,7 +66,7 @@ public final class SqlListener {
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
- loops.trackConnection(channel);
+            loops.trackConnection(channel);
             channel
                 .pipeline()
                 .addLast(

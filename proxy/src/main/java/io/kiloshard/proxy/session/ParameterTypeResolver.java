@@ -243,7 +243,8 @@ final class ParameterTypeResolver {
   CompletableFuture<PreparedQuery> planFirstQuery(Session session, String sql) {
     LiteralTemplate template = text.template();
     if (template != null && declaredTypes.length == 0 && sql.equals(text.sql())) {
-      return TemplateQueries.planTemplate(session, template, () -> planQuery(session, sql, declaredTypes));
+      return TemplateQueries.planTemplate(
+          session, template, () -> planQuery(session, sql, declaredTypes));
     }
     if (!declaresOids()) {
       return planQuery(session, sql, declaredTypes);

@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.session;
 
-import java.util.Objects;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.sql.planner.ParsedStatement;
 import io.kiloshard.sql.rewrite.LiteralPattern;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +73,8 @@ final class StatementTextCache {
     LiteralTemplate template =
         text.runsInProxy() || text.mayReadProxySetting()
             ? null
-            : findTemplate(query, text.sql(), entriesByShape.asMap().getOrDefault(shapeHash, List.of()));
+            : findTemplate(
+                query, text.sql(), entriesByShape.asMap().getOrDefault(shapeHash, List.of()));
     Entry entry =
         template == null
             ? new Entry(query, text, null)
@@ -83,23 +84,33 @@ final class StatementTextCache {
                 new LiteralPattern(query, template));
     entriesByShape
         .asMap()
-        .merge(shapeHash,
+        .merge(
+            shapeHash,
             List.of(entry),
             (older, added) ->
                 Stream.concat(added.stream(), older.stream()).limit(MAX_VARIANT_COUNT).toList());
     return entry.text();
   }
 
-  private static @Nullable LiteralTemplate findTemplate(String query, String sql, List<Entry> variants) {
+  private static @Nullable LiteralTemplate findTemplate(
+      String query, String sql, List<Entry> variants) {
     LiteralTemplate widest =
-        variants.size() < MIN_EXAMPLE_COUNT ? null : ParsedStatement.findSharedTemplate(sql, _ -> true);
+        variants.size() < MIN_EXAMPLE_COUNT
+            ? null
+            : ParsedStatement.findSharedTemplate(sql, _ -> true);
     if (widest == null) {
       return ParsedStatement.findSharedTemplate(sql);
     }
     var pattern = new LiteralPattern(query, widest);
     List<LiteralTemplate> examples =
-        variants.stream().map(variant -> pattern.matchText(variant.query)).filter(Objects::nonNull).toList();
+        variants.stream()
+            .map(variant -> pattern.matchText(variant.query))
+            .filter(Objects::nonNull)
+            .toList();
     return ParsedStatement.findSharedTemplate(
-        sql, examples.size() < MIN_EXAMPLE_COUNT ? null : pattern.findVaryingLiterals(examples)::contains);
+        sql,
+        examples.size() < MIN_EXAMPLE_COUNT
+            ? null
+            : pattern.findVaryingLiterals(examples)::contains);
   }
 }

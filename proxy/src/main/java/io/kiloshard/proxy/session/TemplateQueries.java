@@ -18,7 +18,9 @@ final class TemplateQueries {
    * text. That also caches the plan of a template without nested literals.
    */
   static CompletableFuture<PreparedQuery> planTemplate(
-      Session session, LiteralTemplate template, Supplier<CompletableFuture<PreparedQuery>> textPlanner) {
+      Session session,
+      LiteralTemplate template,
+      Supplier<CompletableFuture<PreparedQuery>> textPlanner) {
     QueryEngine engine = session.getServices().queryEngine();
     PreparedQuery cached = engine.bindCachedTemplate(session, template);
     if (cached != null) {
@@ -42,11 +44,18 @@ final class TemplateQueries {
   /** Ignores an error in the template, which must not abort the transaction that describes it. */
   private static CompletableFuture<Boolean> tryPlan(Session session, LiteralTemplate template) {
     Supplier<CompletableFuture<PreparedQuery>> planner =
-        () -> session.getServices().queryEngine().prepare(session, template.getSql(), template.getParameterTypes());
-    return (session.getGateway().hasWritten() ? session.getGateway().runInSavepoint(planner) : planner.get())
+        () ->
+            session
+                .getServices()
+                .queryEngine()
+                .prepare(session, template.getSql(), template.getParameterTypes());
+    return (session.getGateway().hasWritten()
+            ? session.getGateway().runInSavepoint(planner)
+            : planner.get())
         .handle(
             (_, failure) -> {
-              if (failure != null && !ClientStatement.isStatementError(SqlException.from(failure))) {
+              if (failure != null
+                  && !ClientStatement.isStatementError(SqlException.from(failure))) {
                 throw SqlException.from(failure);
               }
               return failure == null;

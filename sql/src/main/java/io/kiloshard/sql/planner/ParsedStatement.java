@@ -1,7 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.syntax.Span;
-import java.util.function.Predicate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
@@ -12,9 +10,11 @@ import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Parser;
+import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Statement;
 import io.kiloshard.sql.syntax.Token;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One text on its way through the planner. It is tokenized, parsed and analyzed at most once. */
@@ -93,9 +93,11 @@ public final class ParsedStatement {
   }
 
   /** The same, with the nested literals whose spans pass {@code nestedFilter}. */
-  public static @Nullable LiteralTemplate findSharedTemplate(String sql, @Nullable Predicate<Span> nestedFilter) {
+  public static @Nullable LiteralTemplate findSharedTemplate(
+      String sql, @Nullable Predicate<Span> nestedFilter) {
     try {
-      var parsed = new ParsedStatement(sql, new int[0], Catalog.createInitial(List.of()), List.of());
+      var parsed =
+          new ParsedStatement(sql, new int[0], Catalog.createInitial(List.of()), List.of());
       return parsed.allowsSharedTemplate() && parsed.countParameters() == 0
           ? LiteralExtractor.extractLiterals(sql, parsed.getStatement(), nestedFilter)
           : null;

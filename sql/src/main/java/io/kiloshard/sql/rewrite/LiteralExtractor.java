@@ -1,14 +1,13 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.syntax.FromItem;
-import io.kiloshard.sql.syntax.CommonTable;
-import java.util.function.Predicate;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.Literal;
 import io.kiloshard.sql.syntax.Expression.LiteralKind;
 import io.kiloshard.sql.syntax.Expression.Operation;
 import io.kiloshard.sql.syntax.Expression.Operator;
+import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Query;
@@ -20,6 +19,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,10 +67,33 @@ public final class LiteralExtractor {
 
   /** Common functions whose arguments neither the proxy nor PostgreSQL's parser interprets. */
   private static final Set<String> PLAIN_FUNCTION_NAMES =
-      Set.of("abs", "array_append", "array_remove", "btrim", "coalesce", "date_trunc", "decode",
-          "greatest", "jsonb_set", "least", "left", "lower", "md5", "nullif", "plainto_tsquery", "replace",
-          "right", "round", "starts_with", "strpos", "substr", "to_date", "to_timestamp", "to_tsquery",
-          "upper", "websearch_to_tsquery");
+      Set.of(
+          "abs",
+          "array_append",
+          "array_remove",
+          "btrim",
+          "coalesce",
+          "date_trunc",
+          "decode",
+          "greatest",
+          "jsonb_set",
+          "least",
+          "left",
+          "lower",
+          "md5",
+          "nullif",
+          "plainto_tsquery",
+          "replace",
+          "right",
+          "round",
+          "starts_with",
+          "strpos",
+          "substr",
+          "to_date",
+          "to_timestamp",
+          "to_tsquery",
+          "upper",
+          "websearch_to_tsquery");
 
   private final String sql;
   private final Splicer splicer;
@@ -251,14 +274,16 @@ public final class LiteralExtractor {
               .forEach(this::visitValue);
         }
       }
-      case EXISTS, ARRAY_QUERY, CASE, CASE_WITH_ELSE -> visitNested(() -> operands.forEach(this::visitValue));
+      case EXISTS, ARRAY_QUERY, CASE, CASE_WITH_ELSE ->
+          visitNested(() -> operands.forEach(this::visitValue));
       case IN_QUERY -> visitNested(() -> visitValue(operands.getLast()));
       default -> {}
     }
   }
 
   private boolean isFollowedByConcatenation(Expression operand) {
-    return sql.startsWith("||", operand.span().end()) || sql.startsWith(" ||", operand.span().end());
+    return sql.startsWith("||", operand.span().end())
+        || sql.startsWith(" ||", operand.span().end());
   }
 
   private boolean isSelected(Literal literal) {

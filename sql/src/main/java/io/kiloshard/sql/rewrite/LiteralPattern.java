@@ -1,17 +1,17 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.syntax.Span;
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.syntax.Expression.Literal;
 import io.kiloshard.sql.syntax.Expression.LiteralKind;
+import io.kiloshard.sql.syntax.Span;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,11 +123,19 @@ public final class LiteralPattern {
         : null;
   }
 
-  /** Returns the spans of the parsed text's literals that have another value in one of {@code matches}. */
+  /**
+   * Returns the spans of the parsed text's literals that have another value in one of {@code
+   * matches}.
+   */
   public Set<Span> findVaryingLiterals(List<LiteralTemplate> matches) {
     byte[][] values = template.getParameters().values();
     return IntStream.range(0, values.length)
-        .filter(index -> matches.stream().anyMatch(match -> !Arrays.equals(match.getParameters().values()[index], values[index])))
+        .filter(
+            index ->
+                matches.stream()
+                    .anyMatch(
+                        match ->
+                            !Arrays.equals(match.getParameters().values()[index], values[index])))
         .mapToObj(index -> template.getLiterals().get(index).span())
         .collect(Collectors.toSet());
   }

@@ -1,10 +1,10 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.syntax.Expression.Literal;
+import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.Statement;
@@ -31,7 +31,12 @@ public final class LiteralTemplate {
 
   private final List<String> assignedColumnNames;
 
-  LiteralTemplate(String sql, int[] parameterTypes, List<Literal> literals, Statement statement, boolean hasNestedLiterals) {
+  LiteralTemplate(
+      String sql,
+      int[] parameterTypes,
+      List<Literal> literals,
+      Statement statement,
+      boolean hasNestedLiterals) {
     this.hasNestedLiterals = hasNestedLiterals;
     this.sql = sql;
     this.parameterTypes = parameterTypes;

@@ -106,12 +106,14 @@ class VaryingLiteralsTest {
     executeSql(connection, "BEGIN");
     try {
       executeSql(connection, fillLiterals(sql, 0));
-      assertThat(listShardUpdates()).containsExactly(List.of(fillLiterals(sql, 0).replace("1", "$1")));
+      assertThat(listShardUpdates())
+          .containsExactly(List.of(fillLiterals(sql, 0).replace("1", "$1")));
       for (int number = 1; number <= EXECUTION_COUNT; number++) {
         executeSql(connection, fillLiterals(sql, number));
       }
       assertThat(listShardUpdates())
-          .containsExactly(List.of("UPDATE users SET name = left(coalesce(name, $1), 9) WHERE id = $2"));
+          .containsExactly(
+              List.of("UPDATE users SET name = left(coalesce(name, $1), 9) WHERE id = $2"));
     } finally {
       executeSql(connection, "ROLLBACK");
     }
