@@ -25,6 +25,7 @@ import io.kiloshard.proxy.ddl.MembershipService;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
+import io.kiloshard.proxy.frontend.ProxyLoops;
 import io.kiloshard.proxy.frontend.SqlListener;
 import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.ResultMemory;
@@ -60,8 +61,10 @@ public final class ProxyServer implements AutoCloseable {
   private ProxyServer(ClusterConfig config, NodeConfig node) {
     drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
     metrics = MetricsServer.start(config, node.name());
-    group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
-    group.forEach(loop -> BusyPoller.install(loop, config));
+    var loops = new ProxyLoops(config, node);
+    group = loops.getGroup();
+    // Backends on the same host share the CPUs of these loops.
+    group.forEach(loop -> BusyPoller.install(loop, config, () -> false));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
     clockSampler = ClockSampler.start(config, node.name(), metrics.getRegistry());
     var view = new ClusterView(clockSampler.getClock(), config);
@@ -101,7 +104,7 @@ public final class ProxyServer implements AutoCloseable {
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
         new SqlListener(
-            config, node, group, services::get, metrics.getRegistry(), methods, controlClient);
+            config, node, loops, services::get, metrics.getRegistry(), methods, controlClient);
     rpcServer = RpcServer.start(group, node.getListenAddress(node.rpcPort()), security, methods);
     CompletableFuture<?> catalog = shardClient.loadCatalog();
     CompletableFuture<?> analysis =

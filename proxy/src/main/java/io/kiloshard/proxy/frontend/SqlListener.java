@@ -16,7 +16,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -32,7 +31,7 @@ public final class SqlListener {
   public SqlListener(
       ClusterConfig config,
       NodeConfig node,
-      EventLoopGroup group,
+      ProxyLoops loops,
       Function<EventLoop, SessionServices> services,
       MeterRegistry registry,
       ControlMethods methods,
@@ -67,6 +66,7 @@ public final class SqlListener {
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
+            loops.trackConnection(channel);
             channel
                 .pipeline()
                 .addLast(
@@ -75,7 +75,7 @@ public final class SqlListener {
         };
     serverChannel =
         Transport.bindServer(
-            Transport.createServerBootstrap(group)
+            Transport.createServerBootstrap(loops.getGroup())
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(initializer),
             node.getListenAddress(node.port()));
