@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.transport;
 
-import io.kiloshard.core.shard.ShardReply;
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.shard.ShardReply;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the queueing delay of one open connection to an agent. A slow request may be waiting for
@@ -55,12 +55,14 @@ final class AgentLoad {
     queueLimit = null;
   }
 
-  private static <T> CompletableFuture<T> measureLatency(StandingQueueLimit limit, CompletableFuture<T> reply) {
+  private static <T> CompletableFuture<T> measureLatency(
+      StandingQueueLimit limit, CompletableFuture<T> reply) {
     StandingQueueLimit.Window window = limit.recordRequest();
     long sendNanos = Environment.getNanos();
     return reply.whenComplete(
         (value, _) ->
-            limit.recordReply(window, value instanceof ShardReply.Completed, Environment.getNanos() - sendNanos));
+            limit.recordReply(
+                window, value instanceof ShardReply.Completed, Environment.getNanos() - sendNanos));
   }
 
   boolean isDelayingRequests() {
@@ -80,15 +82,16 @@ final class AgentLoad {
       sampleStartNanos = Environment.getNanos();
     }
     stalls.recordRequest();
-    return (queueLimit == null ? reply : measureLatency(queueLimit, reply)).whenComplete(
-        (_, _) -> {
-          pendingCount--;
-          stalls.recordReply();
-          replyListener.run();
-          if (isSample) {
-            finishSample();
-          }
-        });
+    return (queueLimit == null ? reply : measureLatency(queueLimit, reply))
+        .whenComplete(
+            (_, _) -> {
+              pendingCount--;
+              stalls.recordReply();
+              replyListener.run();
+              if (isSample) {
+                finishSample();
+              }
+            });
   }
 
   void probeIfSlow(long nowNanos) {

@@ -4,7 +4,8 @@ import java.util.Collection;
 
 /**
  * Rejects new statements for a shard that has stayed slow, while it delays requests and has its
- * share of the client's pool, or while it has a standing queue. See journal/slow-shard-share.md. Confined to the event loop.
+ * share of the client's pool, or while it has a standing queue. See journal/slow-shard-share.md.
+ * Confined to the event loop.
  */
 final class SlowShardLimit {
   /** This many sessions of a pool may wait for a machine that the controller reports as slow. */

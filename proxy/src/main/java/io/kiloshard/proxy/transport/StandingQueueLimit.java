@@ -76,7 +76,10 @@ final class StandingQueueLimit {
     if (durationNanos < WINDOW_NANOS) {
       return;
     }
-    boolean isLate = current.pendingCount + previous.pendingCount >= MIN_QUEUE_LENGTH && completedCount > 0 && 4 * lateCount >= 3 * completedCount;
+    boolean isLate =
+        current.pendingCount + previous.pendingCount >= MIN_QUEUE_LENGTH
+            && completedCount > 0
+            && 4 * lateCount >= 3 * completedCount;
     lateWindowCount = isLate ? lateWindowCount + 1 : 0;
     limit =
         lateWindowCount >= MIN_LATE_WINDOW_COUNT || hasRejected
