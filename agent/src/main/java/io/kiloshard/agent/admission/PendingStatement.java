@@ -48,6 +48,7 @@ public final class PendingStatement extends PendingRequest {
   /** The CPU time from which this execution is a report. A scatter uses it on each local shard. */
   public final long reportCpuNanos;
 
+  private boolean isReturned;
   private final boolean isProbe;
   private final boolean isScatter;
 
@@ -253,8 +254,25 @@ public final class PendingStatement extends PendingRequest {
     }
   }
 
+  /** Whether the statement has had no effect, and loses nothing if its proxy sends it again. */
+  public boolean isReturnable() {
+    return request.transaction() == null && !isRunning() && abortError == null && !profile.takesAdvisoryLock && !isCopy();
+  }
+
+  /** Ends a statement that {@link #isReturnable} with a reply that makes the proxy retry it. */
+  public void returnToProxy() {
+    if (isReturnable()) {
+      isReturned = true;
+      abort(new SqlException(SqlState.UNAVAILABLE, "the shard is draining"));
+    }
+  }
+
   @Override
-  ShardReply annotateReply(ShardReply reply) {
+  ShardReply annotateReply(ShardReply original) {
+    ShardReply reply =
+        isReturned && original instanceof Failed(SqlException error) && error.equals(abortError)
+            ? new NotExecuted(Reason.UNAVAILABLE)
+            : original;
     profile.recordReply(reply);
     if (timestampRead != null) {
       return timestampRead.finishAttempt(this, reply);

@@ -1,5 +1,9 @@
 package io.kiloshard.agent.server;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.TreeMap;
+import java.util.Objects;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.Environment;
 import io.netty.channel.EventLoop;
@@ -16,6 +20,8 @@ import java.util.stream.Collectors;
  * draining shard refuses.
  */
 public final class Drain {
+  private static final Logger LOG = LoggerFactory.getLogger(Drain.class);
+
   /** Longer than the recovery of an orphaned transaction. */
   public static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -38,7 +44,19 @@ public final class Drain {
 
   /** Returns whether the shards became idle within {@link #TIMEOUT}. They then admit nothing. */
   public boolean waitUntilIdle() throws InterruptedException {
-    return waitUntilIdle(TIMEOUT, /* ignoresSessionLocks= */ false);
+    boolean isIdle = waitUntilIdle(TIMEOUT, /* ignoresSessionLocks= */ false);
+    if (!isIdle) {
+      updateAll(Drain::logRequests);
+    }
+    return isIdle;
+  }
+
+  private static void logRequests(ShardExecutor executor) {
+    LOG.info(
+        "{} did not drain; its requests by wait reason are {}",
+        executor.getRuntime().getInfo().name(),
+        executor.getResources().requests().findRequests(_ -> true).stream()
+            .collect(Collectors.groupingBy(request -> Objects.toString(request.getWaitReason(), "NONE"), TreeMap::new, Collectors.counting())));
   }
 
   /**
@@ -63,6 +81,7 @@ public final class Drain {
     long nextLimitNanos = Environment.getNanos();
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
     while (!tryStartDraining(ignoresSessionLocks)) {
+      updateAll(ShardExecutor::returnBacklog);
       if (Environment.getNanos() - nextLimitNanos >= 0) {
         nextLimitNanos += intervalNanos;
         intervalNanos *= 2;
@@ -74,6 +93,7 @@ public final class Drain {
       }
     }
     while (!testAll(executor -> executor.isIdle(ignoresSessionLocks))) {
+      updateAll(ShardExecutor::returnBacklog);
       if (!sleepUnlessExpired(deadlineNanos)) {
         return false;
       }

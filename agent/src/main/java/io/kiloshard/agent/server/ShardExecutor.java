@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import java.util.List;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.admission.PendingRequest;
@@ -42,6 +43,14 @@ import java.util.function.Predicate;
 
 /** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
 public final class ShardExecutor {
+  /** A drain returns the queued statements once this many have waited for {@link #BACKLOG_NANOS}. */
+  private static final int BACKLOG_STATEMENT_COUNT = 32;
+
+  private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Limited, because an open transaction can wait for another that needs such a statement. */
+  private static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
 
   private static final long SWEEP_INTERVAL_MILLIS = 250;
 
@@ -56,6 +65,7 @@ public final class ShardExecutor {
   private final ShardExchanges.RequestExecutor requestExecutor = this::executeRequest;
   private boolean draining;
   private long maxStartMillis = Long.MAX_VALUE;
+  private long refusalEndNanos = Environment.getNanos();
 
   ShardExecutor(ShardResources shard) {
     this.shard = shard;
@@ -147,6 +157,20 @@ public final class ShardExecutor {
     maxStartMillis = millis;
   }
 
+  /**
+   * If autocommit statements have a backlog, returns those that have not started to their proxies,
+   * and refuses new ones for a while. A drain would otherwise not end on an overloaded shard.
+   */
+  void returnBacklog() {
+    long nowNanos = Environment.getNanos();
+    List<PendingRequest> queued =
+        shard.requests().findRequests(request -> request instanceof PendingStatement statement && statement.isReturnable());
+    if (queued.stream().filter(request -> nowNanos - request.receivedNanos > BACKLOG_NANOS).count() >= BACKLOG_STATEMENT_COUNT) {
+      refusalEndNanos = nowNanos + REFUSAL_NANOS;
+      queued.forEach(request -> ((PendingStatement) request).returnToProxy());
+    }
+  }
+
   /** Omits autocommit statements, which are admitted until this returns false. */
   boolean hasTransactions(boolean ignoresSessionLocks) {
     return transactions.hasClientTransaction(ignoresSessionLocks);
@@ -177,7 +201,7 @@ public final class ShardExecutor {
     }
     Participation transaction = execute.transaction();
     return transaction == null
-        ? acceptsNewWork()
+        ? acceptsNewWork() && (maxStartMillis == Long.MAX_VALUE || Environment.getNanos() - refusalEndNanos >= 0)
         : (acceptsNewWork()
                 && (maxStartMillis == Long.MAX_VALUE
                     || mayBlockDrain(transaction, execute.queryId())))
