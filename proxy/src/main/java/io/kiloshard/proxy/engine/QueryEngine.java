@@ -2,6 +2,7 @@ package io.kiloshard.proxy.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.Supplier;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
@@ -27,6 +28,7 @@ public final class QueryEngine {
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;
   private final ExchangeLimits exchangeLimits;
+  private final ConcurrentPlannings plannings = new ConcurrentPlannings();
   private final ViewPrivileges viewPrivileges = new ViewPrivileges();
 
   public QueryEngine(ClusterConfig config, UniqueKeyCompiler uniqueKeyCompiler) {
@@ -56,6 +58,11 @@ public final class QueryEngine {
    */
   public CompletableFuture<PreparedQuery> prepare(
       QueryContext context, String sql, int[] parameterTypes) {
+    return prepare(context, sql, parameterTypes, /* mayWait= */ true);
+  }
+
+  private CompletableFuture<PreparedQuery> prepare(
+      QueryContext context, String sql, int[] parameterTypes, boolean mayWait) {
     PlanCache.Key key = PlanCache.createKey(context, sql, parameterTypes);
     List<Catalog> earlierCatalogs = context.getGateway().listEarlierCatalogs();
     PlanCache.Entry cached = cache.findPlan(key, earlierCatalogs);
@@ -67,11 +74,14 @@ public final class QueryEngine {
         sql.length() < PlanningTasks.MIN_LENGTH
             ? bindCachedTemplate(key, earlierCatalogs, statement)
             : null;
-    return bound != null
-        ? completedFuture(bound)
-        : runPlanner(
-            context,
-            session -> session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+    if (bound != null) {
+      return completedFuture(bound);
+    }
+    Supplier<CompletableFuture<PreparedQuery>> planner =
+        () -> runPlanner(context, session -> session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+    return mayWait
+        ? plannings.planOrWait(key, context.getGateway().getEventLoop(), planner, () -> prepare(context, sql, parameterTypes, /* mayWait= */ false))
+        : planner.get();
   }
 
   /** Keeps a statement that differs from an earlier one only in its literals on the event loop. */
