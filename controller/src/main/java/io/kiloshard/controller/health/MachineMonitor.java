@@ -36,8 +36,10 @@ import org.slf4j.LoggerFactory;
 public final class MachineMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(MachineMonitor.class);
 
-  /** A round waits this long before its requests, and again for their replies. */
-  private static final Duration HALF_ROUND = Duration.ofMillis(250);
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(125);
+
+  /** An agent is asked again in the first round after this time and after its reply. */
+  private static final long REPORT_INTERVAL_MILLIS = 450;
 
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -51,9 +53,11 @@ public final class MachineMonitor {
   private final ControlClient client;
   private final boolean leavesSlowMachines;
   private final Set<String> calledAgents = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> requestMillisByAgent = new HashMap<>();
   private final Map<String, MachineReport> newReports = new ConcurrentHashMap<>();
   private final Map<Integer, QueueHistory> queuesByShard = new HashMap<>();
   private volatile Map<Integer, ShardHealth> healthByShard = Map.of();
+  private long evaluationMillis = getMonotonicMillis();
 
   public MachineMonitor(ClusterConfig config, ClusterState state, ControlClient client) {
     this.state = state;
@@ -73,27 +77,32 @@ public final class MachineMonitor {
     var detector =
         new SlowMachineDetector(
             getMonotonicMillis(), state.getCachedSlowMachines().reasonsByAgent());
-    new PeriodicTask(HALF_ROUND, () -> runRound(detector)).run();
+    new PeriodicTask(ROUND_INTERVAL, () -> runRound(detector)).run();
     healthByShard = Map.of();
   }
 
-  private void runRound(SlowMachineDetector detector) throws InterruptedException {
+  private void runRound(SlowMachineDetector detector) {
     List<ShardInfo> shards = state.getCachedTable().map(RoutingTable::shards).orElse(List.of());
     Map<String, Address> agents = new HashMap<>();
     shards.forEach(
         shard -> shard.nodes().forEach(node -> agents.put(node.agentName(), node.agentAddress())));
     boolean hasSeveralHosts = agents.values().stream().map(Address::host).distinct().count() > 1;
+    long nowMillis = getMonotonicMillis();
+    requestMillisByAgent.values().removeIf(millis -> nowMillis - millis >= REPORT_INTERVAL_MILLIS);
     agents.forEach(
         (agent, address) -> {
-          if (agents.size() > 1 && calledAgents.add(agent)) {
+          if (agents.size() > 1 && !requestMillisByAgent.containsKey(agent) && calledAgents.add(agent)) {
+            requestMillisByAgent.put(agent, nowMillis);
             Thread.startVirtualThread(() -> fetchReport(agent, address, hasSeveralHosts));
           }
         });
-    Thread.sleep(HALF_ROUND);
 
-    long nowMillis = getMonotonicMillis();
     Map<String, MachineReport> reports = Map.copyOf(newReports);
     reports.forEach(newReports::remove);
+    if (reports.isEmpty() && nowMillis - evaluationMillis < REPORT_INTERVAL_MILLIS) {
+      return;
+    }
+    evaluationMillis = nowMillis;
     Map<String, Reason> previous = detector.getSlowAgents();
     detector.addReports(
         nowMillis,

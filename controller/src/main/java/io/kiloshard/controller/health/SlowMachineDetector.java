@@ -22,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class SlowMachineDetector {
   private static final double MIN_PEER_RATIO = 4;
 
-  /** One pause is part of two consecutive reports, so a verdict needs at least three. */
-  private static final int WINDOW_REPORT_COUNT = 8;
+  /** A machine is slow once its outliers cover {@link #SLOW_MILLIS} of this time. */
+  private static final long WINDOW_MILLIS = 4000;
 
-  private static final int SLOW_REPORT_COUNT = 6;
-  private static final int SUSPECT_REPORT_COUNT = 2;
-  private static final long MAX_OUTLIER_AGE_MILLIS = 15_000;
+  private static final long SLOW_MILLIS = 2800;
+  private static final long SUSPECT_MILLIS = 800;
+
+  /**
+   * A report covers the time since the previous one, up to this. One pause, however long, is part of
+   * only two reports, and so causes no verdict.
+   */
+  private static final long MAX_REPORT_MILLIS = 1000;
+
   private static final long MAX_PEER_AGE_MILLIS = 3000;
 
   /** A slow machine is healthy after this long without a slow window. Each relapse doubles it. */
@@ -44,35 +50,44 @@ final class SlowMachineDetector {
    */
   private record Limits(double minDelay, double lightUsage) {}
 
-  private record Outlier(long reportIndex, long millis, Reason reason) {}
+  private record Outlier(long startMillis, long endMillis) {}
 
   private static final class Machine {
     final Deque<Outlier> outliers = new ArrayDeque<>();
     Map<Slowness, Sample> samples = Map.of();
-    long reportCount;
+
+    /** On a clock that advances only by the time that reports cover. */
+    long reportStartMillis;
+
+    long reportEndMillis;
     long reportMillis;
     double minNetworkDelay = Double.MAX_VALUE;
     @Nullable Reason reason;
     long slowMillis;
     long probationMillis;
+
+    Machine(long nowMillis) {
+      reportMillis = nowMillis - MAX_PEER_AGE_MILLIS - 1;
+    }
+
+    long sumOutlierMillis() {
+      return outliers.stream().mapToLong(outlier -> outlier.endMillis() - outlier.startMillis()).sum();
+    }
   }
 
   private final Map<String, Machine> machines = new HashMap<>();
 
   /** Continues from the verdicts of the previous leader. */
   SlowMachineDetector(long nowMillis, Map<String, Reason> reasonsByAgent) {
-    reasonsByAgent.forEach((agent, reason) -> markSlow(getMachine(agent), reason, nowMillis));
+    reasonsByAgent.forEach((agent, reason) -> markSlow(getMachine(agent, nowMillis), reason, nowMillis));
   }
 
   /** Adds the reports that have arrived since the last call. A silent machine is not a slow one. */
   void addReports(long nowMillis, Map<String, Map<Slowness, Sample>> samplesByAgent) {
-    samplesByAgent.forEach((agent, samples) -> storeReport(getMachine(agent), samples, nowMillis));
+    samplesByAgent.forEach((agent, samples) -> storeReport(getMachine(agent, nowMillis), samples, nowMillis));
     machines.forEach(
         (agent, machine) -> {
-          machine.outliers.removeIf(
-              outlier ->
-                  machine.reportCount - outlier.reportIndex() >= WINDOW_REPORT_COUNT
-                      || nowMillis - outlier.millis() > MAX_OUTLIER_AGE_MILLIS);
+          machine.outliers.removeIf(outlier -> machine.reportEndMillis - outlier.endMillis() >= WINDOW_MILLIS);
           if (samplesByAgent.containsKey(agent)) {
             findReason(machine, nowMillis)
                 .ifPresent(reason -> addOutlier(machine, reason, nowMillis));
@@ -97,14 +112,14 @@ final class SlowMachineDetector {
   Set<String> findHealthyAgents(long nowMillis) {
     return machines.entrySet().stream()
         .filter(entry -> entry.getValue().reason == null)
-        .filter(entry -> entry.getValue().outliers.size() < SUSPECT_REPORT_COUNT)
+        .filter(entry -> entry.getValue().sumOutlierMillis() < SUSPECT_MILLIS)
         .filter(entry -> nowMillis - entry.getValue().reportMillis <= MAX_PEER_AGE_MILLIS)
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }
 
-  private Machine getMachine(String agent) {
-    return machines.computeIfAbsent(agent, _ -> new Machine());
+  private Machine getMachine(String agent, long nowMillis) {
+    return machines.computeIfAbsent(agent, _ -> new Machine(nowMillis));
   }
 
   /** A machine in a distant zone is not slow, so only an increase of its network delay counts. */
@@ -117,13 +132,14 @@ final class SlowMachineDetector {
           return new Sample(
               sample.delay() - machine.minNetworkDelay, sample.usage(), sample.resourceId());
         });
-    machine.reportCount++;
+    machine.reportStartMillis = machine.reportEndMillis;
+    machine.reportEndMillis += Math.clamp(nowMillis - machine.reportMillis, 0, MAX_REPORT_MILLIS);
     machine.reportMillis = nowMillis;
   }
 
   private static void addOutlier(Machine machine, Reason reason, long nowMillis) {
-    machine.outliers.add(new Outlier(machine.reportCount, nowMillis, reason));
-    if (machine.outliers.size() >= SLOW_REPORT_COUNT) {
+    machine.outliers.add(new Outlier(machine.reportStartMillis, machine.reportEndMillis));
+    if (machine.sumOutlierMillis() >= SLOW_MILLIS) {
       markSlow(machine, reason, nowMillis);
     }
   }

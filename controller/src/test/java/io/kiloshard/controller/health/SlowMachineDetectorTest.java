@@ -84,7 +84,23 @@ class SlowMachineDetectorTest {
   }
 
   @Test
+  void ignoresOneLongPauseButNotReportsThatStayLate() {
+    runPausedRounds(8, 0);
+    nowMillis += 60_000;
+    runPausedRounds(2, 0.99);
+    runPausedRounds(8, 0);
+    assertThat(detector.getSlowAgents()).isEmpty();
+
+    for (int reportCount = 0; reportCount < 3; reportCount++) {
+      nowMillis += 1000;
+      runPausedRounds(1, 0.9);
+    }
+    assertThat(detector.getSlowAgents()).containsOnlyKeys("subject");
+  }
+
+  @Test
   void doublesTheProbationAfterARelapse() {
+    runPausedRounds(1, 0);
     for (int probationSeconds : new int[] {30, 60, 120, 120}) {
       runPausedRounds(6, 0.9);
       runPausedRounds(2 * probationSeconds - 1, 0);
