@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class ShardPublisher {
   final CommitStarts commitStarts;
 
+  /** The same for the time at which the agent has learned a commit's changes, after its end. */
+  final CommitStarts commitEnds;
+
+  /** The commits that no reply waits for any more, and whose changes are unknown. */
+  int overdueCommitCount;
+
   /** Is replaced by those of the shard's executor, which is created later. */
   WaitStatistics waits = new WaitStatistics();
 
@@ -63,6 +69,7 @@ public final class ShardPublisher {
     this.publisher = publisher;
     fence = new ReplyFence(publisher.loop, this::markOverdueCommit);
     commitStarts = new CommitStarts(publisher.loop.ticker().nanoTime());
+    commitEnds = new CommitStarts(publisher.loop.ticker().nanoTime());
     this.shardId = shardId;
     this.schemaVersion = schemaVersion;
     this.epoch = epoch;
@@ -234,7 +241,11 @@ public final class ShardPublisher {
         addPendingWrite(
             buckets.intersect(findReachableBuckets()), Invalidations.ALL_TABLES, null, false);
     delayReplies(buckets, awaitPendingWrites());
-    return () -> removePendingWrite(entry);
+    overdueCommitCount++;
+    return () -> {
+      overdueCommitCount--;
+      removePendingWrite(entry);
+    };
   }
 
   /** Attributes the changes that were just published to {@code buckets}. */

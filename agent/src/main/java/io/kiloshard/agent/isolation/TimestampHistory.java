@@ -1,19 +1,23 @@
 package io.kiloshard.agent.isolation;
 
+import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The rows and PostgreSQL transaction IDs of a shard's recent commits, by timestamp. It records
- * nothing until it is enabled. Confined to the event loop.
+ * The rows and PostgreSQL transaction IDs of a shard's recent commits, by timestamp. Confined to
+ * the event loop.
  */
 public final class TimestampHistory {
-  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_COMMIT_COUNT = 20_000;
 
   /**
@@ -22,26 +26,70 @@ public final class TimestampHistory {
    * @param maxTimestamp at least the timestamps of this commit and of all recorded before it
    */
   private record Commit(
-      long timestamp, long maxTimestamp, WriteSet writes, CompletableFuture<Void> end) {}
+      long timestamp,
+      long maxTimestamp,
+      long beginNanos,
+      WriteSet writes,
+      CompletableFuture<Void> end) {}
 
   private final ShardClock clock;
   private final Deque<Commit> commits = new ArrayDeque<>();
   private final List<Commit> unfinishedCommits = new ArrayList<>();
 
   /** The history has every commit above this. */
-  private long forgottenTimestamp = Long.MAX_VALUE;
+  private long forgottenTimestamp;
+
+  private final long[] activationTimestampsByBucket = new long[Buckets.COUNT];
+  private BucketSet ownedBuckets = BucketSet.EMPTY;
+  private long lastMoveTimestamp;
+  private Runnable commitListener = () -> {};
 
   TimestampHistory(ShardClock clock) {
     this.clock = clock;
-  }
-
-  /** Must be called before the shard's first commit. */
-  public void enable() {
     forgottenTimestamp = clock.getLastTimestamp();
   }
 
-  public boolean isEnabled() {
-    return forgottenTimestamp != Long.MAX_VALUE;
+  /** Sets what runs after the end of each commit. */
+  public void setCommitListener(Runnable listener) {
+    commitListener = listener;
+  }
+
+  /** Returns the lowest timestamp for which {@link #awaitXidsAfter} has a result. */
+  public long getStartTimestamp() {
+    return forgottenTimestamp;
+  }
+
+  /** Must precede a commit at {@code timestamp} that no snapshot can hide. */
+  public void forgetCommits(long timestamp) {
+    forgottenTimestamp = Math.max(forgottenTimestamp, timestamp);
+  }
+
+  /** Must be called at each step of a move, whose copies and deletions have no timestamps. */
+  public void recordOwnership(BucketSet newOwnedBuckets) {
+    lastMoveTimestamp = clock.issueTimestamp();
+    clock.raiseHorizon(lastMoveTimestamp);
+    newOwnedBuckets.subtract(ownedBuckets).stream()
+        .forEach(bucket -> activationTimestampsByBucket[bucket] = lastMoveTimestamp);
+    ownedBuckets = newOwnedBuckets;
+  }
+
+  public boolean hasMoveAfter(long timestamp) {
+    return lastMoveTimestamp > timestamp;
+  }
+
+  /** Tests whether one of {@code buckets} has moved to the shard after {@code timestamp}. */
+  public boolean hasActivationAfter(long timestamp, BucketSet buckets) {
+    return hasMoveAfter(timestamp)
+        && buckets.stream().anyMatch(bucket -> activationTimestampsByBucket[bucket] > timestamp);
+  }
+
+  /** Returns a timestamp up to which all commits have ended, except for undecided parts. */
+  long findEndedTimestamp() {
+    long timestamp = clock.getLastTimestamp();
+    for (Commit commit : unfinishedCommits) {
+      timestamp = Math.min(timestamp, commit.timestamp - 1);
+    }
+    return timestamp;
   }
 
   /**
@@ -50,19 +98,23 @@ public final class TimestampHistory {
    * succeeded.
    */
   Runnable beginCommit(long timestamp, WriteSet writes) {
-    if (!isEnabled()) {
-      return () -> {};
-    }
-    var commit = new Commit(timestamp, clock.getLastTimestamp(), writes, new CompletableFuture<>());
+    var commit =
+        new Commit(
+            timestamp,
+            clock.getLastTimestamp(),
+            Environment.getNanos(),
+            writes,
+            new CompletableFuture<>());
     commits.add(commit);
     unfinishedCommits.add(commit);
     while (commits.size() > MAX_COMMIT_COUNT
         || commits.getFirst().maxTimestamp < commit.maxTimestamp - RETENTION_NANOS) {
-      forgottenTimestamp = commits.removeFirst().maxTimestamp;
+      forgetCommits(commits.removeFirst().maxTimestamp);
     }
     return () -> {
       unfinishedCommits.remove(commit);
       commit.end.complete(null);
+      commitListener.run();
     };
   }
 
@@ -77,6 +129,19 @@ public final class TimestampHistory {
   /** Tests whether {@code rows} may have a commit above {@code timestamp}. */
   public boolean mayHaveCommitAfter(long timestamp, Footprint rows) {
     return timestamp < forgottenTimestamp || !listCommitsAfter(timestamp, rows).isEmpty();
+  }
+
+  /**
+   * Returns how long ago the first commit above {@code timestamp} on {@code rows} began, or nothing
+   * if there is none, or some are forgotten.
+   */
+  public OptionalLong findAgeOfCommitsAfter(long timestamp, Footprint rows) {
+    long nowNanos = Environment.getNanos();
+    return timestamp < forgottenTimestamp
+        ? OptionalLong.empty()
+        : listCommitsAfter(timestamp, rows).stream()
+            .mapToLong(commit -> nowNanos - commit.beginNanos)
+            .max();
   }
 
   /**

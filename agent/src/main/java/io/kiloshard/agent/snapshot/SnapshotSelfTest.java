@@ -33,7 +33,7 @@ final class SnapshotSelfTest {
     for (Layout layout : Layout.values()) {
       String write =
           new SnapshotFile(layout, exportRow)
-              .formatWrite(FILE_INDEX, baseRow, hiddenXids)
+              .formatWrite(FILE_INDEX, baseRow, hiddenXids, Integer.MAX_VALUE)
               .orElseThrow();
       Queries.execute(holder, write);
       String result = readRows(client);
@@ -43,6 +43,13 @@ final class SnapshotSelfTest {
       results.add(result);
     }
     throw new SQLException("no layout of a snapshot file shows the rows {3,4}: " + results);
+  }
+
+  /** Returns how many transaction IDs a file can list. */
+  static int findMaxXidCount(Connection client) throws SQLException {
+    String sql =
+        "SELECT current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int";
+    return Integer.parseInt(queryRow(client, sql).getFirst());
   }
 
   /** Inserts {@code id}, and the next one in a subtransaction. Returns the transaction ID. */

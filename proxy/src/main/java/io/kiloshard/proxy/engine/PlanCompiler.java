@@ -7,6 +7,7 @@ import io.kiloshard.sql.plan.BindLiteralsNode;
 import io.kiloshard.sql.plan.BindValueNode;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.CheckReferenceCopiesNode;
+import io.kiloshard.sql.plan.CheckRefreshNode;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
 import io.kiloshard.sql.plan.CheckViewsNode;
 import io.kiloshard.sql.plan.ChooseExchangeNode;
@@ -30,6 +31,7 @@ import io.kiloshard.sql.plan.ModifyReferenceNode;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PrunePageNode;
+import io.kiloshard.sql.plan.RecursiveLookupNode;
 import io.kiloshard.sql.plan.ResolveTimesNode;
 import io.kiloshard.sql.plan.RetryInPlaceNode;
 import io.kiloshard.sql.plan.RouteNode;
@@ -118,6 +120,8 @@ final class PlanCompiler {
       case LookupJoinNode node ->
           new LookupJoinOperator(
               compileBinding(node.driver()), (WithOperator) compileNode(node.join()), node);
+      case RecursiveLookupNode node ->
+          new RecursiveLookupOperator(engine, node, compileNode(node.unrestricted()));
       case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
       case ChooseExchangeNode node ->
           new ChooseExchangeOperator(engine, node, compileNode(node.input()));
@@ -161,6 +165,8 @@ final class PlanCompiler {
           new ResolveTimesOperator(node.timeTypes(), compileNode(node.input()));
       case CheckTimeTextNode node ->
           new CheckTimeTextOperator(node.casts(), compileNode(node.input()));
+      case CheckRefreshNode node ->
+          new CheckRefreshOperator(node.table(), compileNode(node.input()));
       case CheckViewsNode node ->
           new CheckViewsOperator(node, engine.getViewPrivileges(), compileNode(node.input()));
       case ChooseKeysetNode node ->
