@@ -1,6 +1,6 @@
 package io.kiloshard.controller;
 
-import io.kiloshard.controller.health.ShardHealth;
+import io.kiloshard.controller.replication.ShardHealth;
 import io.kiloshard.controller.replication.ReplicationManager;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;

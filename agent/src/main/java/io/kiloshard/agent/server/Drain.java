@@ -10,7 +10,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -24,12 +24,6 @@ public final class Drain {
 
   /** Longer than the recovery of an orphaned transaction. */
   public static final Duration TIMEOUT = Duration.ofSeconds(4);
-
-  /**
-   * An admitted transaction can wait for a refused one on another shard, so the limit advances. The
-   * interval doubles, or transactions that outlast it would overlap forever.
-   */
-  private static final long LIMIT_INTERVAL_MILLIS = 500;
 
   /** After {@link #TIMEOUT}, only the work that a lock's holder has kept admitted remains. */
   private static final Duration SESSION_LOCK_TIMEOUT = Duration.ofSeconds(1);
@@ -75,26 +69,25 @@ public final class Drain {
 
   private boolean waitUntilIdle(Duration timeout, boolean ignoresSessionLocks)
       throws InterruptedException {
-    long deadlineNanos = Environment.getNanos() + timeout.toNanos();
-    updateAll(executor -> executor.snapshots.setDraining(true));
+    var progress = new DrainProgress(Environment.getNanos(), timeout);
     // An open transaction may still need any of the shards, so only later ones are refused.
-    long nextLimitNanos = Environment.getNanos();
-    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
+    long startMillis = Environment.getEpochMillis();
+    updateAll(
+        executor -> {
+          executor.getResources().isolation().setRefusesTransactionCuts(true);
+          executor.setMaxStartMillis(startMillis);
+        });
     while (!tryStartDraining(ignoresSessionLocks)) {
-      updateAll(ShardExecutor::returnBacklog);
-      if (Environment.getNanos() - nextLimitNanos >= 0) {
-        nextLimitNanos += intervalNanos;
-        intervalNanos *= 2;
+      if (!sleepUnlessExpired(progress)) {
+        return false;
+      }
+      if (progress.advancesLimit(Environment.getNanos())) {
         long nowMillis = Environment.getEpochMillis();
         updateAll(executor -> executor.setMaxStartMillis(nowMillis));
       }
-      if (!sleepUnlessExpired(deadlineNanos)) {
-        return false;
-      }
     }
     while (!testAll(executor -> executor.isIdle(ignoresSessionLocks))) {
-      updateAll(ShardExecutor::returnBacklog);
-      if (!sleepUnlessExpired(deadlineNanos)) {
+      if (!sleepUnlessExpired(progress)) {
         return false;
       }
     }
@@ -158,8 +151,16 @@ public final class Drain {
         .allMatch(result -> result.syncUninterruptibly().getNow());
   }
 
-  private static boolean sleepUnlessExpired(long deadlineNanos) throws InterruptedException {
+  private boolean sleepUnlessExpired(DrainProgress progress) throws InterruptedException {
     Thread.sleep(POLL_INTERVAL_MILLIS);
-    return Environment.getNanos() - deadlineNanos < 0;
+    var transactionCount = new AtomicInteger();
+    boolean isAdvancing = progress.isAdvancing(Environment.getNanos());
+    updateAll(
+        executor -> {
+          executor.returnBacklog(isAdvancing);
+          transactionCount.addAndGet(executor.countTransactions());
+        });
+    progress.recordCount(Environment.getNanos(), transactionCount.get());
+    return !progress.isExpired(Environment.getNanos());
   }
 }

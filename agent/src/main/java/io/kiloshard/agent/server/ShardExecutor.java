@@ -155,14 +155,21 @@ public final class ShardExecutor {
    * If autocommit statements have a backlog, returns those that have not started to their proxies,
    * and refuses new ones for a while. A drain would otherwise not end on an overloaded shard.
    */
-  void returnBacklog() {
+  void returnBacklog(boolean extendsRefusal) {
     long nowNanos = Environment.getNanos();
+    if (extendsRefusal && nowNanos - refusalEndNanos < 0) {
+      refusalEndNanos = nowNanos + REFUSAL_NANOS;
+    }
     List<PendingRequest> queued =
         shard.requests().findRequests(request -> request instanceof PendingStatement statement && statement.isReturnable());
     if (queued.stream().filter(request -> nowNanos - request.receivedNanos > BACKLOG_NANOS).count() >= BACKLOG_STATEMENT_COUNT) {
       refusalEndNanos = nowNanos + REFUSAL_NANOS;
       queued.forEach(request -> ((PendingStatement) request).returnToProxy());
     }
+  }
+
+  int countTransactions() {
+    return transactions.countTransactions();
   }
 
   /** Omits autocommit statements, which are admitted until this returns false. */

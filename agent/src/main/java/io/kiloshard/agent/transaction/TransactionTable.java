@@ -78,6 +78,10 @@ public final class TransactionTable implements TransactionControl {
         .anyMatch(transaction -> !transaction.isAutocommit);
   }
 
+  public int countTransactions() {
+    return parts.listParts().size();
+  }
+
   public boolean hasSessionLock() {
     return parts.listParts().stream().anyMatch(Transaction::isSessionLock);
   }

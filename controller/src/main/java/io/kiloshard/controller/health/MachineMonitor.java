@@ -1,5 +1,6 @@
 package io.kiloshard.controller.health;
 
+import io.kiloshard.controller.replication.ShardHealth;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;

@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;

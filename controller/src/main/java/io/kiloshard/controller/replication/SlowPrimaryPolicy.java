@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.controller.health.ShardHealth;
 import java.util.Optional;
 
 /** Decides when one shard leaves a slow primary. Does no I/O, and is not thread-safe. */

@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.controller.health.ShardHealth;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;

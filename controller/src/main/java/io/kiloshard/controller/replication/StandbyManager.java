@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.RestartRequest.Repair;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;

@@ -2,7 +2,6 @@ package io.kiloshard.controller.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
 import io.kiloshard.controller.replication.SlowStandbyPolicy.BackendCounts;
 import java.util.Set;

@@ -1,4 +1,4 @@
-package io.kiloshard.controller.health;
+package io.kiloshard.controller.replication;
 
 import java.util.Set;
 

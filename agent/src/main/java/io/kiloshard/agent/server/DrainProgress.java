@@ -1,0 +1,62 @@
+package io.kiloshard.agent.server;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The timers of one {@link Drain}. A drain is <em>advancing</em> while a backlog of transactions
+ * keeps shrinking, which takes seconds on a slow machine.
+ */
+final class DrainProgress {
+  /**
+   * An admitted transaction can wait for a refused one on another shard, so the limit advances. The
+   * interval doubles, or transactions that outlast it would overlap forever.
+   */
+  private static final long LIMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Fewer transactions are no backlog. */
+  private static final int BACKLOG_TRANSACTION_COUNT = 16;
+
+  private static final long MAX_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  /** With the timeout and the promotion, this stays below the 10 s for which a proxy retries. */
+  private static final long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final long deadlineNanos;
+  private long nextLimitNanos;
+  private long limitIntervalNanos = 2 * LIMIT_INTERVAL_NANOS;
+  private boolean hasBacklog;
+  private int lastCount = Integer.MAX_VALUE;
+  private long decreaseNanos;
+
+  DrainProgress(long nowNanos, Duration timeout) {
+    deadlineNanos = nowNanos + timeout.toNanos();
+    nextLimitNanos = nowNanos + LIMIT_INTERVAL_NANOS;
+  }
+
+  void recordCount(long nowNanos, int transactionCount) {
+    hasBacklog |= transactionCount >= BACKLOG_TRANSACTION_COUNT;
+    if (transactionCount < lastCount) {
+      decreaseNanos = nowNanos;
+    }
+    lastCount = transactionCount;
+  }
+
+  boolean isAdvancing(long nowNanos) {
+    return hasBacklog && nowNanos - decreaseNanos < MAX_STALL_NANOS;
+  }
+
+  /** Returns whether the transactions that have been refused so far must now be admitted. */
+  boolean advancesLimit(long nowNanos) {
+    if (nowNanos - nextLimitNanos < 0 || isAdvancing(nowNanos)) {
+      return false;
+    }
+    nextLimitNanos = nowNanos + limitIntervalNanos;
+    limitIntervalNanos *= 2;
+    return true;
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - deadlineNanos >= (isAdvancing(nowNanos) ? MAX_EXTENSION_NANOS : 0);
+  }
+}
