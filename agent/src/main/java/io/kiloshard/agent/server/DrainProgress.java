@@ -26,7 +26,8 @@ final class DrainProgress {
   private long nextLimitNanos;
   private long limitIntervalNanos = 2 * LIMIT_INTERVAL_NANOS;
   private boolean hasBacklog;
-  private int lastCount = Integer.MAX_VALUE;
+  private int maxCount;
+  private int minCount;
   private long decreaseNanos;
 
   DrainProgress(long nowNanos, Duration timeout) {
@@ -36,10 +37,15 @@ final class DrainProgress {
 
   void recordCount(long nowNanos, int transactionCount) {
     hasBacklog |= transactionCount >= BACKLOG_TRANSACTION_COUNT;
-    if (transactionCount < lastCount) {
+    // A count that only fluctuates soon sets no new record.
+    if (transactionCount > maxCount) {
+      maxCount = transactionCount;
+      minCount = transactionCount;
+      decreaseNanos = nowNanos;
+    } else if (transactionCount < minCount) {
+      minCount = transactionCount;
       decreaseNanos = nowNanos;
     }
-    lastCount = transactionCount;
   }
 
   boolean isAdvancing(long nowNanos) {
@@ -53,6 +59,7 @@ final class DrainProgress {
     }
     nextLimitNanos = nowNanos + limitIntervalNanos;
     limitIntervalNanos *= 2;
+    maxCount = 0;
     return true;
   }
 
