@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * redirect, loads a newer catalog, or waits for the shard.
  */
 final class Rerouting {
+  private static final long SLOW_BACKOFF_MILLIS = 400;
+
   private static final int LONG_SQL_LENGTH = 4096;
 
   /** The statement that was last sent for execution or description. */
@@ -149,13 +152,17 @@ final class Rerouting {
     if (client.getView().isRestarting(shardId)) {
       retryState.resetTimeout();
     }
+    ShardInfo shard = client.getView().getRouting().findShard(shardId);
     if (!retryState.allowRetry() || !client.permitsWaiting(statement.waitPermit, shardId)) {
-      ShardInfo shard = client.getView().getRouting().findShard(shardId);
       throw new SqlException(
               SqlState.UNAVAILABLE,
               (shard == null ? "shard " + shardId : shard.name()) + " is unavailable")
           .withHint("The statement was not applied. Retry it later.");
     }
-    return client.scheduleDelay(retryState.increaseBackoffMillis());
+    // Refusing frequent retries would take all the time that a slow machine has for its drain.
+    return client.scheduleDelay(
+        shard != null && shard.replicated() && client.getView().getSlowAgentNames().contains(shard.getPrimaryNode().agentName())
+            ? Environment.getRandom().nextLong(SLOW_BACKOFF_MILLIS, 2 * SLOW_BACKOFF_MILLIS)
+            : retryState.increaseBackoffMillis());
   }
 }
