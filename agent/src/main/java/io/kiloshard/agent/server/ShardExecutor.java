@@ -232,7 +232,7 @@ public final class ShardExecutor {
         && shard.commitCounter().hasCommit(commitCounter);
   }
 
-  ShardResources getResources() {
+  public ShardResources getResources() {
     return shard;
   }
 

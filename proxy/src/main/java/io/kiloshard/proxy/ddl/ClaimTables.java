@@ -6,6 +6,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.engine.unique.BulkClaimFill;
 import io.kiloshard.proxy.engine.unique.ClaimRepair;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
 import io.kiloshard.proxy.engine.unique.ConcurrentClaimFill;
@@ -108,7 +109,7 @@ record ClaimTables(CatalogAccess access) {
   }
 
   private CompletableFuture<Void> claimAllRows(ClaimStore store) {
-    return store.claimExistingRows(access.gateway());
+    return new BulkClaimFill(store, access.gateway()).claimAllRows();
   }
 
   private CompletableFuture<?> fillConcurrently(Table table, GlobalUniqueKey key) {
@@ -119,7 +120,7 @@ record ClaimTables(CatalogAccess access) {
     var fill = new ConcurrentClaimFill(new ClaimStore(getCatalog(), table, key), gateway);
     return access
         .pinOwners(BucketSet.ALL)
-        .thenCompose(_ -> fill.catchUp())
+        .thenCompose(_ -> fill.startFill())
         .thenCompose(
             _ ->
                 TableWait.awaitHolders(
