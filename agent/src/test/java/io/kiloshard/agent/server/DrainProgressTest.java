@@ -25,7 +25,7 @@ class DrainProgressTest {
 
   @Test
   void fluctuatingBacklogAdvancesTheLimit() {
-    assertThat(findExpiryMillis(millis -> 100 + millis / 100 % 2)).isLessThan(5000);
+    assertThat(findExpiryMillis(millis -> 100 + millis / 100 % 2)).isEqualTo(5000);
     assertThat(limitMillis).hasSize(3);
   }
 

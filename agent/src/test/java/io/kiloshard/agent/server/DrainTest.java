@@ -1,7 +1,12 @@
 package io.kiloshard.agent.server;
 
+import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.core.shard.Isolation;
@@ -42,6 +47,31 @@ class DrainTest extends AgentFixture {
             client.runStep(lock, Step.ROLLBACK);
           }
         });
+  }
+
+  @Test
+  void returnsABacklogOfAutocommitStatementsWithoutRunningThem() throws Exception {
+    var drain = new Drain(List.of(agent.getRuntime()));
+    List<CompletableFuture<ShardReply>> replies =
+        IntStream.range(0, 1000)
+            .mapToObj(id -> proxy.sendStatement(null, Access.WRITE, "INSERT INTO items SELECT " + id + " FROM pg_sleep(1)"))
+            .toList();
+    waitUntil("the backlog has arrived", () -> agent.getRuntime().callOnLoop(this::countRequests) > 500);
+
+    try {
+      assertThat(drain.waitUntilIdle()).isTrue();
+    } finally {
+      drain.cancel();
+    }
+
+    List<String> outcomes = replies.stream().map(TestProxy::awaitText).toList();
+    assertThat(outcomes).containsOnly("INSERT 0 1", "UNAVAILABLE");
+    assertThat(proxy.runRead("SELECT count(*) FROM items"))
+        .isEqualTo(Integer.toString(Collections.frequency(outcomes, "INSERT 0 1")));
+  }
+
+  private int countRequests() {
+    return agent.getRuntime().getService(ShardExecutor.class).getResources().requests().getRequestCount();
   }
 
   private static Participation beginTransaction(int otherShardCount) {
