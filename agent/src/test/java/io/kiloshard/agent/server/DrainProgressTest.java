@@ -25,8 +25,8 @@ class DrainProgressTest {
 
   @Test
   void fluctuatingBacklogAdvancesTheLimit() {
-    assertThat(findExpiryMillis(millis -> 100 + millis / 100 % 2)).isEqualTo(5000);
-    assertThat(limitMillis).hasSize(3);
+    assertThat(findExpiryMillis(millis -> 100 + millis / 100 % 2)).isEqualTo(4000);
+    assertThat(limitMillis).containsExactly(1000, 2000);
   }
 
   private int findExpiryMillis(IntUnaryOperator countByMillis) {

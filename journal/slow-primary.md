@@ -1,0 +1,62 @@
+# Leaving a slow machine
+
+## Problem
+
+Failover replaces a machine that is silent. One that was stopped for 86% of the time answered every probe and kept its primary: in `tenth-speed+standbys`,
+goodput stayed at 42%. Its standby of another shard delayed that shard's commits too.
+
+Leaving a machine has a price. A switchover pauses the shard, and doubles the load of the standby's machine. Releasing a standby costs a copy.
+Neither helps against overload, and both would make it worse. The hard part is therefore to tell a slow machine from a busy one.
+
+## What to measure
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Signal | Verdict |
+|---|---|
+| Latency of statements, against the other shards | A hot shard, or one with expensive queries, looks the same |
+| The same, divided by the statement rate | A statement is no unit of work |
+| Round trip of a ping, or of the controller's SQL probe | Includes the event loop's backlog, and the run queue of a busy host |
+| Duration of a fixed query | Exists for [placement](placement-by-load.md). It is too short to meet most pauses, and grows with the run queue |
+| **One probe for each resource, beside the machine's own use of that resource** | Kept |
+
+- **Paused.** A thread sleeps for 5 ms at a time. The kernel reports how long it waited in the run queue, and the JVM how long it collected garbage. Load causes those two.
+  The rest of its lateness is time in which the machine did not run. Under `tenth-speed` that was 79 to 88%, and 1 to 2% on the peers, while the host's load average was up to twice its CPU count.
+- **CPU.** The wait in the run queue counts only if the agent and its servers use at most half of the CPUs, so that another program must cause it.
+- **Disk and network.** A flushed page, and a TCP handshake, which the kernel answers without the event loop. Near saturation, a fifth more load can multiply a latency,
+  so a machine that moves as many bytes as its peers is never slow. A network delay counts from the machine's own minimum, or a standby in a distant zone would be left out.
+- Agents that share CPUs, a device or an address are no peers for that resource. Linux divides a saturated host among sessions, so a busy agent waits longer than an idle one beside it.
+
+The first rule was 6 outliers among 8 reports. It took 5.0 s in two runs, because a backlogged agent answers late. Each report now counts with the time that it covers, up to 1 s,
+and a verdict needs 2.8 of 4 s. That took 3.3 to 3.7 s in three runs.
+
+## The drain was the harder half
+
+The first switchover failed: the drain needs an idle shard within 4 s, and the slow one had 3,000 queued statements. One run of `tenth-speed+standbys` for each step,
+on a busy host, at half of each run's ceiling. Each row includes those above it.
+
+| Change | Offered ops/s | Drain | The standby serves after |
+|---|--:|---|--:|
+| None | 8,600 | Failed twice | The fault's end |
+| Queued autocommit statements return to the proxies, and new ones are refused for 1 s | 25,900; 19,500 | 3.6 s; failed twice | 10.6 s; the fault's end |
+| While a backlog of transactions shrinks, no refused one is admitted, and the timeout is extended | 21,200 | 5.2 s | About 11 s |
+| Proxies retry a slow primary every 400 to 800 ms instead of 60 | 9,500 | 2.8 s | 8.1 s |
+
+A log of the wait reasons showed each cause. About 100 cross-shard transactions waited for backends, and finished at 30 a second. One round of the event loop took 250 ms,
+because it was refusing the retries of 3,000 sessions. The drain used to admit the refused transactions after 0.5, 1.5 and 3.5 s, since an admitted one can wait for them on another shard.
+It now does so only once the count has stopped falling.
+
+Promoting without a drain would take 1 s, but fails the statements in flight. Promoting before the old primary's shutdown checkpoint would save 0.9 s, but that node would then need `pg_rewind`.
+Neither was built. The checkpoint that precedes a manual switchover is skipped, because a slow disk can need minutes for it.
+
+## The only standby
+
+A slow standby with a healthy one beside it is left out at once. The only one is released if the shard has had overdue or rejected statements for 2 s, and in most samples of that time
+more backends waited for the standby than worked. The second condition keeps the copy when a shard is overloaded and its standby happens to be slow as well.
+
+In `tenth-speed+standbys` it was never released. Commits of the two shards with a slow standby take up to one stop longer, and batches absorb that, so the shards serve their load.
+
+## Evidence
+
+- `SlowMachineDetectorTest` is a table of slow and of merely busy machines. `SlowReplicaTest` runs the production replicator with arbitrary verdicts among the other faults, for 1,200 seeds.
+- `SlowMachineTest` stops a real machine for 90% of the time.
