@@ -153,8 +153,17 @@ final class SlowMachineDetector {
               MIN_PROBATION_MILLIS,
               MAX_PROBATION_MILLIS);
       machine.reason = reason;
+    } else if (isWorse(reason, machine.reason)) {
+      machine.reason = reason;
     }
     machine.slowMillis = nowMillis;
+  }
+
+  /** Each change of a reason is a write to the metadata, so fluctuations cause none. */
+  private static boolean isWorse(Reason reason, Reason previous) {
+    return reason.slowness() == previous.slowness()
+        ? reason.delay() >= 1.25 * previous.delay()
+        : reason.slowness().compareTo(previous.slowness()) < 0;
   }
 
   private Optional<Reason> findReason(Machine machine, long nowMillis) {

@@ -111,6 +111,15 @@ class SlowMachineDetectorTest {
   }
 
   @Test
+  void updatesTheReasonOnlyOnceItIsMuchWorse() {
+    runPausedRounds(10, 0.5);
+    runPausedRounds(10, 0.55);
+    assertThat(detector.getSlowAgents()).containsValue(new Reason(Slowness.PAUSED, 0.5, 0));
+    runPausedRounds(1, 0.9);
+    assertThat(detector.getSlowAgents()).containsValue(new Reason(Slowness.PAUSED, 0.9, 0));
+  }
+
+  @Test
   void continuesFromThePreviousLeadersVerdicts() {
     detector = new SlowMachineDetector(0, Map.of("subject", new Reason(Slowness.DISK, 80, 1)));
 
