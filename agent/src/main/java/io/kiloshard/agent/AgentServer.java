@@ -17,6 +17,7 @@ import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
+import io.kiloshard.agent.stream.ChangeLogService;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -132,6 +133,7 @@ public final class AgentServer implements AutoCloseable {
     closeActions.add(MachineReporter.install(context));
     OldTransactionReporter.install(context);
     ArchiveService.install(context);
+    ChangeLogService.install(context);
 
     closeActions.add(Recovery.install(context)::close);
     context.addActivationHook(CeilingWait::waitForCeiling);

@@ -31,6 +31,7 @@ import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ClientPools;
+import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -88,10 +89,11 @@ public final class ProxyServer implements AutoCloseable {
 
     RpcSecurity security = RpcSecurity.from(config);
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
-    Map<EventLoop, SessionServices> services =
-        createServices(config, group, view, security, schemaCleaner);
-    ShardClient shardClient = services.values().iterator().next().shardClient();
     controlClient = new ControlClient(security);
+    var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
+    Map<EventLoop, SessionServices> services =
+        createServices(config, group, view, security, schemaCleaner, slots);
+    ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
         ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
@@ -136,7 +138,8 @@ public final class ProxyServer implements AutoCloseable {
       EventLoopGroup group,
       ClusterView view,
       RpcSecurity security,
-      TemporarySchemaCleaner schemaCleaner) {
+      TemporarySchemaCleaner schemaCleaner,
+      ReplicationSlots slots) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
@@ -153,6 +156,7 @@ public final class ProxyServer implements AutoCloseable {
               ddlEngine,
               schemaCleaner,
               settingResolver,
+              slots,
               resultMemory));
     }
     return services;

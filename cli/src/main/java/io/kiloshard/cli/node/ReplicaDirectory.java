@@ -54,9 +54,7 @@ final class ReplicaDirectory {
         directory.resolve(Replication.PASSWORD_FILE),
         "*:*:*:*:" + config.deriveShardPassword(SUPERUSER_NAME));
     tools.copyCaFile(directory);
-    // Slots from a term as primary would retain WAL forever.
-    DurableFiles.deleteTree(directory.resolve("pg_replslot"));
-    installation.createPrivateDirectory(directory.resolve("pg_replslot"));
+    new SlotFiles(installation, directory).deleteOtherSlots();
     deleteUnreachedTimelines();
     runOfflineRecoveryRequest();
     installation.writePrivateFile(directory.resolve("standby.signal"), "");
@@ -78,6 +76,7 @@ final class ReplicaDirectory {
         Replication.createStreamingParameters(config, nodeName, nodeName, request.primary());
     if (request.repair() == Repair.NONE) {
       setParameters(directory, streamingParameters);
+      new SlotFiles(installation, directory).tryCopyChangeSlot(config, request.primary());
       return;
     }
     String source = Replication.formatConnectionString(config, request.primary());
@@ -93,6 +92,7 @@ final class ReplicaDirectory {
           .buildDirectory();
     }
     setParameters(repaired, streamingParameters);
+    new SlotFiles(installation, repaired).tryCopyChangeSlot(config, request.primary());
     renameDurably(repaired, directory);
     LOG.info("Repaired {} from {}", nodeName, request.primary());
   }

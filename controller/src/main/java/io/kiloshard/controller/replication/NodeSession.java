@@ -3,10 +3,8 @@ package io.kiloshard.controller.replication;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.json.Json;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.RestartRequest;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -262,23 +260,11 @@ final class NodeSession implements AutoCloseable {
     executeCommand("SELECT pg_reload_conf()");
   }
 
-  /** SQL has no shutdown command, so a program in the data directory signals the postmaster. */
   void requestRestart(RestartRequest request) {
-    String program =
-        "cat > %1$s.tmp && mv %1$s.tmp %1$s && kill -INT $(head -n 1 postmaster.pid)"
-            .formatted(RestartRequest.FILE_NAME);
-    String json = new String(Json.encode(request), StandardCharsets.UTF_8);
     try {
-      executeStatement(
-          "COPY (SELECT "
-              + SqlText.quoteLiteral(json)
-              + ") TO PROGRAM "
-              + SqlText.quoteLiteral(program));
+      request.sendTo(connection);
     } catch (SQLException e) {
-      // The shutdown usually ends the session before the command returns.
-      if (!String.valueOf(e.getSQLState()).matches("57P01|08...|38000")) {
-        throw closeAfterFailure(e);
-      }
+      throw closeAfterFailure(e);
     }
     close();
   }

@@ -19,6 +19,7 @@ import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.InitializeShard;
 import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.stream.ChangeLogCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,11 +153,27 @@ public final class ShardLifecycle {
       if (isDrained(table, shard.id())
           && !mayHaveWriter(shard)
           && !mayHoldNeededDecision(table, shard.id())) {
+        handOverChangeLogs(table, shard);
         BackupSlots.tryDropSlot(config, shard);
         state.updateTable(current -> current.withoutShard(shard.id()));
         LOG.info("Removed shard {}", shard.name());
       }
     }
+  }
+
+  /** A slot that still needs the log of a silent shard is lost. */
+  private void handOverChangeLogs(RoutingTable table, ShardInfo shard) {
+    if (!state.hasUsableSlot()) {
+      return;
+    }
+    ShardInfo heir = table.findShard(table.getOwner(Buckets.HOME_BUCKET).shardId()).orElseThrow();
+    boolean isSilent = silenceStartNanosByShard.containsKey(shard.id());
+    client.call(
+        (isSilent ? heir : shard).getPrimaryNode().agentAddress().toSocketAddress(),
+        isSilent ? ChangeLogCalls.RECORD_LOSS_METHOD : ChangeLogCalls.HAND_OVER_METHOD,
+        new ChangeLogCalls.Handover(shard.id(), heir.id()),
+        Empty.class,
+        MEMBERSHIP_TIMEOUT);
   }
 
   /** Once the cluster serves clients, each agent initializes one shard at a time. */

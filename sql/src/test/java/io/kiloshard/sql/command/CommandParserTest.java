@@ -21,7 +21,6 @@ class CommandParserTest {
         "PREPARE TRANSACTION 'x'",
         "COMMIT PREPARED 'x'",
         "ROLLBACK PREPARED 'x'",
-        "SET TRANSACTION SNAPSHOT 'x'",
         "FETCH BACKWARD 1 FROM c",
         "MOVE -1 c",
         "FETCH 0 c",
