@@ -1,7 +1,7 @@
 package io.kiloshard.controller;
 
-import io.kiloshard.controller.replication.ShardHealth;
 import io.kiloshard.controller.replication.ReplicationManager;
+import io.kiloshard.controller.replication.ShardHealth;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.rpc.ControlClient;

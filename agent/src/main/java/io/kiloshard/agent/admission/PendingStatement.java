@@ -252,7 +252,11 @@ public final class PendingStatement extends PendingRequest {
 
   /** Whether the statement has had no effect, and loses nothing if its proxy sends it again. */
   public boolean isReturnable() {
-    return request.transaction() == null && !isRunning() && abortError == null && !profile.takesAdvisoryLock && !isCopy();
+    return request.transaction() == null
+        && !isRunning()
+        && abortError == null
+        && !profile.takesAdvisoryLock
+        && !isCopy();
   }
 
   /** Ends a statement that {@link #isReturnable} with a reply that makes the proxy retry it. */

@@ -1,19 +1,19 @@
 package io.kiloshard.agent.server;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.TreeMap;
-import java.util.Objects;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.Environment;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings shards to a state in which stopping them fails no statement. The proxies retry what a
@@ -50,7 +50,11 @@ public final class Drain {
         "{} did not drain; its requests by wait reason are {}",
         executor.getRuntime().getInfo().name(),
         executor.getResources().requests().findRequests(_ -> true).stream()
-            .collect(Collectors.groupingBy(request -> Objects.toString(request.getWaitReason(), "NONE"), TreeMap::new, Collectors.counting())));
+            .collect(
+                Collectors.groupingBy(
+                    request -> Objects.toString(request.getWaitReason(), "NONE"),
+                    TreeMap::new,
+                    Collectors.counting())));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import java.util.List;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.admission.PendingRequest;
@@ -36,6 +35,7 @@ import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.core.shard.ShardRequest.TakeCut;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,14 +43,15 @@ import java.util.function.Predicate;
 
 /** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
 public final class ShardExecutor {
-  /** A drain returns the queued statements once this many have waited for {@link #BACKLOG_NANOS}. */
+  /**
+   * A drain returns the queued statements once this many have waited for {@link #BACKLOG_NANOS}.
+   */
   private static final int BACKLOG_STATEMENT_COUNT = 32;
 
   private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Limited, because an open transaction can wait for another that needs such a statement. */
   private static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
 
   private static final long SWEEP_INTERVAL_MILLIS = 250;
 
@@ -161,8 +162,13 @@ public final class ShardExecutor {
       refusalEndNanos = nowNanos + REFUSAL_NANOS;
     }
     List<PendingRequest> queued =
-        shard.requests().findRequests(request -> request instanceof PendingStatement statement && statement.isReturnable());
-    if (queued.stream().filter(request -> nowNanos - request.receivedNanos > BACKLOG_NANOS).count() >= BACKLOG_STATEMENT_COUNT) {
+        shard
+            .requests()
+            .findRequests(
+                request ->
+                    request instanceof PendingStatement statement && statement.isReturnable());
+    if (queued.stream().filter(request -> nowNanos - request.receivedNanos > BACKLOG_NANOS).count()
+        >= BACKLOG_STATEMENT_COUNT) {
       refusalEndNanos = nowNanos + REFUSAL_NANOS;
       queued.forEach(request -> ((PendingStatement) request).returnToProxy());
     }
@@ -202,7 +208,8 @@ public final class ShardExecutor {
     }
     Participation transaction = execute.transaction();
     return transaction == null
-        ? acceptsNewWork() && (maxStartMillis == Long.MAX_VALUE || Environment.getNanos() - refusalEndNanos >= 0)
+        ? acceptsNewWork()
+            && (maxStartMillis == Long.MAX_VALUE || Environment.getNanos() - refusalEndNanos >= 0)
         : (acceptsNewWork()
                 && (maxStartMillis == Long.MAX_VALUE
                     || mayBlockDrain(transaction, execute.queryId())))

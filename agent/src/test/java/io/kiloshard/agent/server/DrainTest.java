@@ -3,23 +3,23 @@ package io.kiloshard.agent.server;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.QueryIds;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DrainTest extends AgentFixture {
@@ -54,9 +54,13 @@ class DrainTest extends AgentFixture {
     var drain = new Drain(List.of(agent.getRuntime()));
     List<CompletableFuture<ShardReply>> replies =
         IntStream.range(0, 1000)
-            .mapToObj(id -> proxy.sendStatement(null, Access.WRITE, "INSERT INTO items SELECT " + id + " FROM pg_sleep(1)"))
+            .mapToObj(
+                id ->
+                    proxy.sendStatement(
+                        null, Access.WRITE, "INSERT INTO items SELECT " + id + " FROM pg_sleep(1)"))
             .toList();
-    waitUntil("the backlog has arrived", () -> agent.getRuntime().callOnLoop(this::countRequests) > 500);
+    waitUntil(
+        "the backlog has arrived", () -> agent.getRuntime().callOnLoop(this::countRequests) > 500);
 
     try {
       assertThat(drain.waitUntilIdle()).isTrue();
@@ -71,7 +75,12 @@ class DrainTest extends AgentFixture {
   }
 
   private int countRequests() {
-    return agent.getRuntime().getService(ShardExecutor.class).getResources().requests().getRequestCount();
+    return agent
+        .getRuntime()
+        .getService(ShardExecutor.class)
+        .getResources()
+        .requests()
+        .getRequestCount();
   }
 
   private static Participation beginTransaction(int otherShardCount) {

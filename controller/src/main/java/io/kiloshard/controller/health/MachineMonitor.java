@@ -92,7 +92,9 @@ public final class MachineMonitor {
     requestMillisByAgent.values().removeIf(millis -> nowMillis - millis >= REPORT_INTERVAL_MILLIS);
     agents.forEach(
         (agent, address) -> {
-          if (agents.size() > 1 && !requestMillisByAgent.containsKey(agent) && calledAgents.add(agent)) {
+          if (agents.size() > 1
+              && !requestMillisByAgent.containsKey(agent)
+              && calledAgents.add(agent)) {
             requestMillisByAgent.put(agent, nowMillis);
             Thread.startVirtualThread(() -> fetchReport(agent, address, hasSeveralHosts));
           }

@@ -29,8 +29,8 @@ final class SlowMachineDetector {
   private static final long SUSPECT_MILLIS = 800;
 
   /**
-   * A report covers the time since the previous one, up to this. One pause, however long, is part of
-   * only two reports, and so causes no verdict.
+   * A report covers the time since the previous one, up to this. One pause, however long, is part
+   * of only two reports, and so causes no verdict.
    */
   private static final long MAX_REPORT_MILLIS = 1000;
 
@@ -71,7 +71,9 @@ final class SlowMachineDetector {
     }
 
     long sumOutlierMillis() {
-      return outliers.stream().mapToLong(outlier -> outlier.endMillis() - outlier.startMillis()).sum();
+      return outliers.stream()
+          .mapToLong(outlier -> outlier.endMillis() - outlier.startMillis())
+          .sum();
     }
   }
 
@@ -79,15 +81,18 @@ final class SlowMachineDetector {
 
   /** Continues from the verdicts of the previous leader. */
   SlowMachineDetector(long nowMillis, Map<String, Reason> reasonsByAgent) {
-    reasonsByAgent.forEach((agent, reason) -> markSlow(getMachine(agent, nowMillis), reason, nowMillis));
+    reasonsByAgent.forEach(
+        (agent, reason) -> markSlow(getMachine(agent, nowMillis), reason, nowMillis));
   }
 
   /** Adds the reports that have arrived since the last call. A silent machine is not a slow one. */
   void addReports(long nowMillis, Map<String, Map<Slowness, Sample>> samplesByAgent) {
-    samplesByAgent.forEach((agent, samples) -> storeReport(getMachine(agent, nowMillis), samples, nowMillis));
+    samplesByAgent.forEach(
+        (agent, samples) -> storeReport(getMachine(agent, nowMillis), samples, nowMillis));
     machines.forEach(
         (agent, machine) -> {
-          machine.outliers.removeIf(outlier -> machine.reportEndMillis - outlier.endMillis() >= WINDOW_MILLIS);
+          machine.outliers.removeIf(
+              outlier -> machine.reportEndMillis - outlier.endMillis() >= WINDOW_MILLIS);
           if (samplesByAgent.containsKey(agent)) {
             findReason(machine, nowMillis)
                 .ifPresent(reason -> addOutlier(machine, reason, nowMillis));

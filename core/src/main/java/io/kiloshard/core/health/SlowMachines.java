@@ -11,7 +11,10 @@ public record SlowMachines(int formatVersion, Map<String, Reason> reasonsByAgent
 
   public static final SlowMachines NONE = new SlowMachines(Map.of());
 
-  /** The delays of a machine and of its median peer, when the machine was found to be slow, or much slower. */
+  /**
+   * The delays of a machine and of its median peer, when the machine was found to be slow, or much
+   * slower.
+   */
   public record Reason(Slowness slowness, double delay, double peerDelay) {
     public String formatMessage() {
       return switch (slowness) {

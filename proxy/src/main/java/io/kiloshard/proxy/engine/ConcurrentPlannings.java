@@ -34,7 +34,8 @@ final class ConcurrentPlannings {
       Supplier<CompletableFuture<T>> planner,
       Supplier<CompletableFuture<T>> retry) {
     Group group =
-        groupsByKey.computeIfAbsent(key, _ -> new Group(new AtomicInteger(), new CompletableFuture<>()));
+        groupsByKey.computeIfAbsent(
+            key, _ -> new Group(new AtomicInteger(), new CompletableFuture<>()));
     if (group.sessionCount().incrementAndGet() > MAX_PLANNER_COUNT) {
       return group
           .firstEnd()

@@ -2,7 +2,6 @@ package io.kiloshard.proxy.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.Supplier;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
@@ -17,6 +16,7 @@ import io.kiloshard.sql.rewrite.LiteralTemplate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the text of a data statement into a planned query. One instance serves all event loops. */
@@ -78,11 +78,19 @@ public final class QueryEngine {
     }
     var statement = new ParsedStatement(sql, parameterTypes, key.catalog(), key.searchPath());
     Supplier<CompletableFuture<PreparedQuery>> planner =
-        () -> runPlanner(context, session -> session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+        () ->
+            runPlanner(
+                context,
+                session ->
+                    session.compilePlan(new StatementPlanner(session).planUncached(statement)));
     return mayWait
         ? plannings.planOrWait(
-            template == null ? key : PlanCache.createKey(context, template.getSql(), template.getParameterTypes()),
-            context.getGateway().getEventLoop(), planner, () -> prepare(context, sql, parameterTypes, /* mayWait= */ false))
+            template == null
+                ? key
+                : PlanCache.createKey(context, template.getSql(), template.getParameterTypes()),
+            context.getGateway().getEventLoop(),
+            planner,
+            () -> prepare(context, sql, parameterTypes, /* mayWait= */ false))
         : planner.get();
   }
 

@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
@@ -161,7 +161,9 @@ final class Rerouting {
     }
     // Refusing frequent retries would take all the time that a slow machine has for its drain.
     return client.scheduleDelay(
-        shard != null && shard.replicated() && client.getView().getSlowAgentNames().contains(shard.getPrimaryNode().agentName())
+        shard != null
+                && shard.replicated()
+                && client.getView().getSlowAgentNames().contains(shard.getPrimaryNode().agentName())
             ? Environment.getRandom().nextLong(SLOW_BACKOFF_MILLIS, 2 * SLOW_BACKOFF_MILLIS)
             : retryState.increaseBackoffMillis());
   }

@@ -37,11 +37,16 @@ class ConcurrentPlanningsTest {
 
   @Test
   void waitEndsWhileThePlannersAreBlocked() {
-    assertThat(startSessions("key", 10).getLast()).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("retried");
+    assertThat(startSessions("key", 10).getLast())
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo("retried");
   }
 
   private List<CompletableFuture<String>> startSessions(String key, int sessionCount) {
-    return Stream.generate(() -> plannings.planOrWait(key, Runnable::run, () -> planning, () -> completedFuture("retried")))
+    return Stream.generate(
+            () ->
+                plannings.planOrWait(
+                    key, Runnable::run, () -> planning, () -> completedFuture("retried")))
         .limit(sessionCount)
         .toList();
   }
