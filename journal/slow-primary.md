@@ -54,6 +54,9 @@ Neither was built. The checkpoint that precedes a manual switchover is skipped, 
 A slow standby with a healthy one beside it is left out at once. The only one is released if the shard has had overdue or rejected statements for 2 s, and in most samples of that time
 more backends waited for the standby than worked. The second condition keeps the copy when a shard is overloaded and its standby happens to be slow as well.
 
+The first version sampled the backends after the round's probes. A slow standby answers its probe just when it runs, and so when it has released its waiters. With 52 backends waiting
+in 11 of 14 independent samples, the release came 14 s late in one run and never in another. The sample is now part of the primary's own probe.
+
 In `tenth-speed+standbys` it was never released. Commits of the two shards with a slow standby take up to one stop longer, and batches absorb that, so the shards serve their load.
 
 ## Evidence

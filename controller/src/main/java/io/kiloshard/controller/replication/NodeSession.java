@@ -41,7 +41,7 @@ final class NodeSession implements AutoCloseable {
         (CASE WHEN in_recovery THEN least(fork_lsn, pg_last_wal_replay_lsn())
                    ELSE pg_current_wal_flush_lsn() END - '0/0'::pg_lsn)::bigint AS lsn,
              coalesce(pg_last_wal_replay_lsn() - '0/0'::pg_lsn, 0)::bigint AS replay_lsn,
-             replay_idle,
+             replay_idle, waiting_count, working_count,
              current_setting('primary_conninfo') AS upstream,
              current_setting('synchronous_standby_names') AS required_standbys,
              ARRAY(SELECT ARRAY[application_name, (flush_lsn - '0/0'::pg_lsn)::text]
@@ -52,7 +52,13 @@ final class NodeSession implements AutoCloseable {
                      EXISTS (SELECT FROM pg_stat_get_activity(NULL)
                               WHERE wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
                        AS replay_idle
-              OFFSET 0) AS read_before_lsn
+              OFFSET 0) AS read_before_lsn,
+             (SELECT count(*) FILTER (WHERE wait_event = 'SyncRep') AS waiting_count,
+                     count(*) FILTER (WHERE coalesce(wait_event_type, 'CPU') IN ('CPU', 'IO', 'LWLock'))
+                       AS working_count
+                FROM pg_stat_get_activity(NULL)
+               WHERE backend_type = 'client backend' AND state = 'active' AND pid <> pg_backend_pid()
+                 AND strpos(query, 'kiloshard.lease') = 0) AS backends
       """;
 
   private static final String SELECT_HISTORY =
@@ -68,16 +74,6 @@ final class NodeSession implements AutoCloseable {
                          FROM kiloshard.epochs
                         WHERE start_mark < (SELECT last_value FROM kiloshard.commit_marks)
                         ORDER BY epoch DESC LIMIT 1), 0)
-      """;
-
-  /** Omits the agent's heartbeats, which wait for a slow standby even on an idle shard. */
-  private static final String COUNT_BACKENDS =
-      """
-      SELECT count(*) FILTER (WHERE wait_event = 'SyncRep'),
-             count(*) FILTER (WHERE coalesce(wait_event_type, 'CPU') IN ('CPU', 'IO', 'LWLock'))
-        FROM pg_stat_activity
-       WHERE backend_type = 'client backend' AND state = 'active' AND pid <> pg_backend_pid()
-         AND strpos(query, 'kiloshard.lease') = 0
       """;
 
   private final long sessionId = LAST_SESSION_ID.incrementAndGet();
@@ -160,7 +156,7 @@ final class NodeSession implements AutoCloseable {
               .results()
               .map(match -> match.group(1))
               .collect(Collectors.toSet()),
-          flushLsns);
+          flushLsns, new NodeStatus.BackendCounts(row.getInt("waiting_count"), row.getInt("working_count")));
     } catch (SQLException e) {
       throw closeAfterFailure(e);
     }
@@ -169,16 +165,6 @@ final class NodeSession implements AutoCloseable {
   long readLastWriter() {
     try {
       return queryLong(SELECT_LAST_WRITER);
-    } catch (SQLException e) {
-      throw closeAfterFailure(e);
-    }
-  }
-
-  SlowStandbyPolicy.BackendCounts countBackends() {
-    try (var statement = connection.createStatement();
-        ResultSet row = statement.executeQuery(COUNT_BACKENDS)) {
-      row.next();
-      return new SlowStandbyPolicy.BackendCounts(row.getInt(1), row.getInt(2));
     } catch (SQLException e) {
       throw closeAfterFailure(e);
     }

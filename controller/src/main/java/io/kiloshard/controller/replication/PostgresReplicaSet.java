@@ -198,11 +198,6 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
-  public SlowStandbyPolicy.BackendCounts countBackends(String primary) {
-    return getSession(primary).countBackends();
-  }
-
-  @Override
   public boolean isStopped(String node) {
     NodeConnector connector = connectors.get(node);
     return connector != null && connector.isStopped();

@@ -49,8 +49,6 @@ interface ReplicaSet {
   /** Returns the last incarnation in the node's history of which it has a client's write, or 0. */
   long readLastWriter(String node);
 
-  SlowStandbyPolicy.BackendCounts countBackends(String primary);
-
   /** Returns whether the node's host reports that nothing listens on its port. */
   boolean isStopped(String node);
 

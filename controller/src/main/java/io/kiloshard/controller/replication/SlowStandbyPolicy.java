@@ -4,25 +4,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import io.kiloshard.controller.replication.NodeStatus.BackendCounts;
 
 /**
- * Decides for which standbys on slow machines the commits of one primary wait. Does no I/O of its
- * own, and is not thread-safe. See journal/slow-primary.md.
+ * Decides for which standbys on slow machines the commits of one primary wait. Does no I/O, and is not thread-safe. See journal/slow-primary.md.
  */
 final class SlowStandbyPolicy {
   /** The backlog of one pause ends within this time. */
   private static final long BACKLOG_MILLIS = 2000;
 
   private static final long LIGHT_LOAD_MILLIS = 30_000;
-
-  /**
-   * One sample of a primary's client backends. Those that are idle or wait for a lock are omitted.
-   *
-   * @param waitingCount those whose commit waits for a standby
-   * @param workingCount those that compute or wait for the disk
-   */
-  record BackendCounts(int waitingCount, int workingCount) {}
 
   private record BacklogSample(long millis, BackendCounts counts) {}
 
@@ -39,14 +30,13 @@ final class SlowStandbyPolicy {
    *
    * @param promotable the promotable standbys that answer
    * @param joining the other standbys for which commits wait
-   * @param backendSampler is called only while the last standby is slow and the shard backlogged
    */
   Set<String> findReleased(
       long nowMillis,
       ShardHealth health,
       Set<String> promotable,
       Set<String> joining,
-      Supplier<BackendCounts> backendSampler) {
+      BackendCounts backends) {
     updateLoad(nowMillis, health);
     TreeSet<String> slow = new TreeSet<>(promotable);
     slow.addAll(joining);
@@ -55,7 +45,7 @@ final class SlowStandbyPolicy {
       backlogSamples.clear();
       return slow;
     }
-    if (isCauseOfBacklog(nowMillis, health, backendSampler)) {
+    if (isCauseOfBacklog(nowMillis, health, backends)) {
       isLoadTooHigh = true;
       releaseStatementsPerSecond = health.statementsPerSecond();
       highLoadMillis = nowMillis;
@@ -81,12 +71,12 @@ final class SlowStandbyPolicy {
   }
 
   private boolean isCauseOfBacklog(
-      long nowMillis, ShardHealth health, Supplier<BackendCounts> backendSampler) {
+      long nowMillis, ShardHealth health, BackendCounts backends) {
     if (!health.isBacklogged()) {
       backlogSamples.clear();
       return false;
     }
-    backlogSamples.add(new BacklogSample(nowMillis, backendSampler.get()));
+    backlogSamples.add(new BacklogSample(nowMillis, backends));
     if (nowMillis - backlogSamples.getFirst().millis() < BACKLOG_MILLIS) {
       return false;
     }

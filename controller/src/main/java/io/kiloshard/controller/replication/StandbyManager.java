@@ -152,7 +152,7 @@ final class StandbyManager {
     joins
         .entrySet()
         .removeIf(node -> hasFailed(node.getKey(), node.getValue().incarnation, primary, statuses));
-    releaseSlowStandbys(promotable, statuses.keySet(), health);
+    releaseSlowStandbys(primary, promotable, statuses.keySet(), health);
     statuses.forEach(
         (name, standby) -> {
           Join join = joins.get(name);
@@ -179,7 +179,7 @@ final class StandbyManager {
     }
   }
 
-  private void releaseSlowStandbys(
+  private void releaseSlowStandbys(NodeStatus primary, 
       Map<String, Long> promotable, Set<String> answeringNames, ShardHealth health) {
     Set<String> answeringPromotable = new TreeSet<>(promotable.keySet());
     answeringPromotable.retainAll(answeringNames);
@@ -189,7 +189,7 @@ final class StandbyManager {
             health,
             answeringPromotable,
             joins.keySet(),
-            () -> replicas.countBackends(primaryName))) {
+            primary.backends())) {
       LOG.warn("The commits of {} stop waiting for {}, whose machine is slow", primaryName, name);
       promotable.remove(name);
       joins.remove(name);

@@ -42,7 +42,6 @@ final class FailoverSimulation {
   ShardInfo publishedShard = ShardInfo.createInitial(0, "replica-0", "identity", List.of());
   int removalCount;
   ShardHealth health = ShardHealth.UNKNOWN;
-  SlowStandbyPolicy.BackendCounts backendCounts = new SlowStandbyPolicy.BackendCounts(1, 0);
 
   final List<SimulatedController> controllers = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();

@@ -152,12 +152,6 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
-  public SlowStandbyPolicy.BackendCounts countBackends(String primary) {
-    useSession(primary);
-    return simulation.backendCounts;
-  }
-
-  @Override
   public boolean isStopped(String node) {
     return !simulation.nodes.get(node).running;
   }

@@ -45,6 +45,7 @@ final class SimulatedNode {
   boolean served;
   boolean leaseEnabled;
   long leaseExpiryMillis;
+  NodeStatus.BackendCounts backends = new NodeStatus.BackendCounts(1, 0);
 
   SimulatedNode(String name, int index, List<Activation> activations) {
     this.name = name;
@@ -115,6 +116,6 @@ final class SimulatedNode {
         upstream,
         applicationName,
         configuredStandbys,
-        Map.copyOf(standbyFlushLsns));
+        Map.copyOf(standbyFlushLsns), backends);
   }
 }

@@ -3,7 +3,7 @@ package io.kiloshard.controller.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
-import io.kiloshard.controller.replication.SlowStandbyPolicy.BackendCounts;
+import io.kiloshard.controller.replication.NodeStatus.BackendCounts;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -105,7 +105,7 @@ class SlowReplicaTest {
     }
     assertThat(getState(simulation)).as("bursts").isEqualTo(before);
 
-    simulation.backendCounts = new BackendCounts(1, 6);
+    simulation.nodes.get(PRIMARY).backends = new BackendCounts(1, 6);
     simulation.setSlowNodes(Set.of(STANDBY), true, 1000);
     simulation.runForMillis(60_000);
     assertThat(getState(simulation)).as("overload beside a slow standby").isEqualTo(before);
