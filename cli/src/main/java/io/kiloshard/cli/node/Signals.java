@@ -1,5 +1,6 @@
 package io.kiloshard.cli.node;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -41,14 +42,18 @@ public final class Signals {
   public static void throttleProcesses(Supplier<List<Long>> pidSource, BooleanSupplier isDone)
       throws InterruptedException {
     List<Long> pids = pidSource.get();
+    // On a busy host, listing the processes takes longer than a cycle.
+    CompletableFuture<List<Long>> refresh = CompletableFuture.completedFuture(pids);
     while (!isDone.getAsBoolean()) {
-      List<Long> stoppedPids = pids;
-      sendSignal("STOP", stoppedPids);
+      if (refresh.isDone()) {
+        pids = refresh.join();
+        refresh = CompletableFuture.supplyAsync(pidSource, Thread::startVirtualThread);
+      }
+      sendSignal("STOP", pids);
       try {
-        pids = pidSource.get();
         Thread.sleep(THROTTLE_STOP_DURATION);
       } finally {
-        sendSignal("CONT", stoppedPids);
+        sendSignal("CONT", pids);
       }
       Thread.sleep(THROTTLE_RUN_DURATION);
     }

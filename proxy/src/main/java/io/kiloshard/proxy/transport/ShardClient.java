@@ -388,9 +388,16 @@ public final class ShardClient implements ShardTransport {
 
     /** A request that a silent agent holds cannot be taken back, whereas a standby's refuses it. */
     private void skipSilentAgents() {
-      for (int count = 0; count < agents.size() && agents.get(agentIndex).isSilent(); count++) {
+      for (int count = 0; count < agents.size() && isSkipped(agentIndex); count++) {
         agentIndex = (agentIndex + 1) % agents.size();
       }
+    }
+
+    /** A slow standby's agent may turn silent, and the outcome of a write would then be unknown. */
+    private boolean isSkipped(int index) {
+      return agents.get(index).isSilent()
+          || !agents.get(index).equals(primaryAgent)
+              && view.getSlowMachines().reasonsByAgent().containsKey(shard.nodes().get(index).agentName());
     }
 
     /**
