@@ -156,7 +156,8 @@ final class NodeSession implements AutoCloseable {
               .results()
               .map(match -> match.group(1))
               .collect(Collectors.toSet()),
-          flushLsns, new NodeStatus.BackendCounts(row.getInt("waiting_count"), row.getInt("working_count")));
+          flushLsns,
+          new NodeStatus.BackendCounts(row.getInt("waiting_count"), row.getInt("working_count")));
     } catch (SQLException e) {
       throw closeAfterFailure(e);
     }

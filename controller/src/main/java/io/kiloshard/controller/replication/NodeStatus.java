@@ -44,11 +44,12 @@ record NodeStatus(
     String upstream,
     String applicationName,
     Set<String> requiredStandbys,
-    Map<String, Long> standbyFlushLsns, BackendCounts backends) {
+    Map<String, Long> standbyFlushLsns,
+    BackendCounts backends) {
 
   /**
-   * The client backends, except the agent's heartbeat and those that are idle or wait for a lock.
-   * A query that followed a slow standby's probe would always find that standby's waiters released.
+   * The client backends, except the agent's heartbeat and those that are idle or wait for a lock. A
+   * query that followed a slow standby's probe would always find that standby's waiters released.
    *
    * @param waitingCount those whose commit waits for a standby
    * @param workingCount those that compute or wait for the disk

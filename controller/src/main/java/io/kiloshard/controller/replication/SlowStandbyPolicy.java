@@ -1,13 +1,14 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.controller.replication.NodeStatus.BackendCounts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.TreeSet;
-import io.kiloshard.controller.replication.NodeStatus.BackendCounts;
 
 /**
- * Decides for which standbys on slow machines the commits of one primary wait. Does no I/O, and is not thread-safe. See journal/slow-primary.md.
+ * Decides for which standbys on slow machines the commits of one primary wait. Does no I/O, and is
+ * not thread-safe. See journal/slow-primary.md.
  */
 final class SlowStandbyPolicy {
   /** The backlog of one pause ends within this time. */
@@ -70,8 +71,7 @@ final class SlowStandbyPolicy {
     }
   }
 
-  private boolean isCauseOfBacklog(
-      long nowMillis, ShardHealth health, BackendCounts backends) {
+  private boolean isCauseOfBacklog(long nowMillis, ShardHealth health, BackendCounts backends) {
     if (!health.isBacklogged()) {
       backlogSamples.clear();
       return false;

@@ -179,8 +179,11 @@ final class StandbyManager {
     }
   }
 
-  private void releaseSlowStandbys(NodeStatus primary, 
-      Map<String, Long> promotable, Set<String> answeringNames, ShardHealth health) {
+  private void releaseSlowStandbys(
+      NodeStatus primary,
+      Map<String, Long> promotable,
+      Set<String> answeringNames,
+      ShardHealth health) {
     Set<String> answeringPromotable = new TreeSet<>(promotable.keySet());
     answeringPromotable.retainAll(answeringNames);
     for (String name :

@@ -116,6 +116,7 @@ final class SimulatedNode {
         upstream,
         applicationName,
         configuredStandbys,
-        Map.copyOf(standbyFlushLsns), backends);
+        Map.copyOf(standbyFlushLsns),
+        backends);
   }
 }

@@ -163,7 +163,11 @@ final class Rerouting {
     return client.scheduleDelay(
         shard != null
                 && shard.replicated()
-                && client.getView().getSlowMachines().reasonsByAgent().containsKey(shard.getPrimaryNode().agentName())
+                && client
+                    .getView()
+                    .getSlowMachines()
+                    .reasonsByAgent()
+                    .containsKey(shard.getPrimaryNode().agentName())
             ? Environment.getRandom().nextLong(SLOW_BACKOFF_MILLIS, 2 * SLOW_BACKOFF_MILLIS)
             : retryState.increaseBackoffMillis());
   }

@@ -397,7 +397,9 @@ public final class ShardClient implements ShardTransport {
     private boolean isSkipped(int index) {
       return agents.get(index).isSilent()
           || !agents.get(index).equals(primaryAgent)
-              && view.getSlowMachines().reasonsByAgent().containsKey(shard.nodes().get(index).agentName());
+              && view.getSlowMachines()
+                  .reasonsByAgent()
+                  .containsKey(shard.nodes().get(index).agentName());
     }
 
     /**

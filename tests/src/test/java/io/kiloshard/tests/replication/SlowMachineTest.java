@@ -3,10 +3,10 @@ package io.kiloshard.tests.replication;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.core.config.Setting;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.TestCluster;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -21,7 +21,13 @@ class SlowMachineTest extends FailoverFixture {
   @Test
   void switchesOverWithoutErrorAndLeavesTheSlowNodeOut() throws Exception {
     // A busy host can lengthen a stop, and a failover must not replace the switchover.
-    cluster = TestCluster.builder().withShards(1).withAgents(3).withStandbys(2).withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 10_000).start();
+    cluster =
+        TestCluster.builder()
+            .withShards(1)
+            .withAgents(3)
+            .withStandbys(2)
+            .withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 10_000)
+            .start();
     load = new CounterLoad(cluster);
     waitForShard(FIRST, false);
     load.verifyProgress("start");
