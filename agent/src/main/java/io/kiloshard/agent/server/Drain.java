@@ -6,24 +6,24 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings shards to a state in which stopping them fails no statement. The proxies retry what a
  * draining shard refuses.
  */
 public final class Drain {
+  private static final Logger LOG = LoggerFactory.getLogger(Drain.class);
+
   /** Longer than the recovery of an orphaned transaction. */
   public static final Duration TIMEOUT = Duration.ofSeconds(4);
-
-  /**
-   * An admitted transaction can wait for a refused one on another shard, so the limit advances. The
-   * interval doubles, or transactions that outlast it would overlap forever.
-   */
-  private static final long LIMIT_INTERVAL_MILLIS = 500;
 
   /** After {@link #TIMEOUT}, only the work that a lock's holder has kept admitted remains. */
   private static final Duration SESSION_LOCK_TIMEOUT = Duration.ofSeconds(1);
@@ -38,7 +38,23 @@ public final class Drain {
 
   /** Returns whether the shards became idle within {@link #TIMEOUT}. They then admit nothing. */
   public boolean waitUntilIdle() throws InterruptedException {
-    return waitUntilIdle(TIMEOUT, /* ignoresSessionLocks= */ false);
+    boolean isIdle = waitUntilIdle(TIMEOUT, /* ignoresSessionLocks= */ false);
+    if (!isIdle) {
+      updateAll(Drain::logRequests);
+    }
+    return isIdle;
+  }
+
+  private static void logRequests(ShardExecutor executor) {
+    LOG.info(
+        "{} did not drain; its requests by wait reason are {}",
+        executor.getRuntime().getInfo().name(),
+        executor.getResources().requests().findRequests(_ -> true).stream()
+            .collect(
+                Collectors.groupingBy(
+                    request -> Objects.toString(request.getWaitReason(), "NONE"),
+                    TreeMap::new,
+                    Collectors.counting())));
   }
 
   /**
@@ -57,24 +73,25 @@ public final class Drain {
 
   private boolean waitUntilIdle(Duration timeout, boolean ignoresSessionLocks)
       throws InterruptedException {
-    long deadlineNanos = Environment.getNanos() + timeout.toNanos();
-    updateAll(executor -> executor.snapshots.setDraining(true));
+    var progress = new DrainProgress(Environment.getNanos(), timeout);
     // An open transaction may still need any of the shards, so only later ones are refused.
-    long nextLimitNanos = Environment.getNanos();
-    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
+    long startMillis = Environment.getEpochMillis();
+    updateAll(
+        executor -> {
+          executor.getResources().isolation().setRefusesTransactionCuts(true);
+          executor.setMaxStartMillis(startMillis);
+        });
     while (!tryStartDraining(ignoresSessionLocks)) {
-      if (Environment.getNanos() - nextLimitNanos >= 0) {
-        nextLimitNanos += intervalNanos;
-        intervalNanos *= 2;
+      if (!sleepUnlessExpired(progress)) {
+        return false;
+      }
+      if (progress.advancesLimit(Environment.getNanos())) {
         long nowMillis = Environment.getEpochMillis();
         updateAll(executor -> executor.setMaxStartMillis(nowMillis));
       }
-      if (!sleepUnlessExpired(deadlineNanos)) {
-        return false;
-      }
     }
     while (!testAll(executor -> executor.isIdle(ignoresSessionLocks))) {
-      if (!sleepUnlessExpired(deadlineNanos)) {
+      if (!sleepUnlessExpired(progress)) {
         return false;
       }
     }
@@ -138,8 +155,16 @@ public final class Drain {
         .allMatch(result -> result.syncUninterruptibly().getNow());
   }
 
-  private static boolean sleepUnlessExpired(long deadlineNanos) throws InterruptedException {
+  private boolean sleepUnlessExpired(DrainProgress progress) throws InterruptedException {
     Thread.sleep(POLL_INTERVAL_MILLIS);
-    return Environment.getNanos() - deadlineNanos < 0;
+    var transactionCount = new AtomicInteger();
+    boolean isAdvancing = progress.isAdvancing(Environment.getNanos());
+    updateAll(
+        executor -> {
+          executor.returnBacklog(isAdvancing);
+          transactionCount.addAndGet(executor.countTransactions());
+        });
+    progress.recordCount(Environment.getNanos(), transactionCount.get());
+    return !progress.isExpired(Environment.getNanos());
   }
 }

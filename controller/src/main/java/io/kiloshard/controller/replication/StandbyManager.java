@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.RestartRequest.Repair;
 import java.util.HashMap;
@@ -153,7 +152,7 @@ final class StandbyManager {
     joins
         .entrySet()
         .removeIf(node -> hasFailed(node.getKey(), node.getValue().incarnation, primary, statuses));
-    releaseSlowStandbys(promotable, statuses.keySet(), health);
+    releaseSlowStandbys(primary, promotable, statuses.keySet(), health);
     statuses.forEach(
         (name, standby) -> {
           Join join = joins.get(name);
@@ -181,7 +180,10 @@ final class StandbyManager {
   }
 
   private void releaseSlowStandbys(
-      Map<String, Long> promotable, Set<String> answeringNames, ShardHealth health) {
+      NodeStatus primary,
+      Map<String, Long> promotable,
+      Set<String> answeringNames,
+      ShardHealth health) {
     Set<String> answeringPromotable = new TreeSet<>(promotable.keySet());
     answeringPromotable.retainAll(answeringNames);
     for (String name :
@@ -190,7 +192,7 @@ final class StandbyManager {
             health,
             answeringPromotable,
             joins.keySet(),
-            () -> replicas.countBackends(primaryName))) {
+            primary.backends())) {
       LOG.warn("The commits of {} stop waiting for {}, whose machine is slow", primaryName, name);
       promotable.remove(name);
       joins.remove(name);

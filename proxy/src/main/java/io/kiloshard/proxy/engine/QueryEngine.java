@@ -18,6 +18,7 @@ import io.kiloshard.sql.rewrite.LiteralTemplate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the text of a data statement into a planned query. One instance serves all event loops. */
@@ -35,6 +36,7 @@ public final class QueryEngine {
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;
   private final ExchangeLimits exchangeLimits;
+  private final ConcurrentPlannings plannings = new ConcurrentPlannings();
   private final ViewPrivileges viewPrivileges = new ViewPrivileges();
 
   public QueryEngine(ClusterConfig config, UniqueKeyCompiler uniqueKeyCompiler) {
@@ -64,6 +66,11 @@ public final class QueryEngine {
    */
   public CompletableFuture<PreparedQuery> prepare(
       QueryContext context, String sql, int[] parameterTypes) {
+    return prepare(context, sql, parameterTypes, /* mayWait= */ true);
+  }
+
+  private CompletableFuture<PreparedQuery> prepare(
+      QueryContext context, String sql, int[] parameterTypes, boolean mayWait) {
     PlanCache.Key key = PlanCache.createKey(context, sql, parameterTypes);
     List<Catalog> earlierCatalogs = context.getGateway().listEarlierCatalogs();
     PlanCache.Entry cached = cache.findPlan(key, earlierCatalogs);
@@ -79,9 +86,21 @@ public final class QueryEngine {
       return completedFuture(bound);
     }
     var statement = new ParsedStatement(sql, parameterTypes, key.catalog(), key.searchPath());
-    return runPlanner(
-        context,
-        session -> session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+    Supplier<CompletableFuture<PreparedQuery>> planner =
+        () ->
+            runPlanner(
+                context,
+                session ->
+                    session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+    return mayWait
+        ? plannings.planOrWait(
+            template == null
+                ? key
+                : PlanCache.createKey(context, template.getSql(), template.getParameterTypes()),
+            context.getGateway().getEventLoop(),
+            planner,
+            () -> prepare(context, sql, parameterTypes, /* mayWait= */ false))
+        : planner.get();
   }
 
   /**
