@@ -10,6 +10,7 @@ import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -48,6 +49,7 @@ public final class PendingStatement extends PendingRequest {
   /** The CPU time from which this execution is a report. A scatter uses it on each local shard. */
   public final long reportCpuNanos;
 
+  private boolean isReturned;
   private final boolean isProbe;
   private final boolean isScatter;
 
@@ -94,6 +96,7 @@ public final class PendingStatement extends PendingRequest {
   private @Nullable RowKey rowKey;
 
   private final ShardIsolation isolation;
+  private final ClusterClock clock;
 
   public PendingStatement(
       ShardResources shard,
@@ -104,6 +107,7 @@ public final class PendingStatement extends PendingRequest {
       Consumer<ShardReply> replySink) {
     super(shard.requests(), origin, request.queryId(), replySink);
     isolation = shard.isolation();
+    clock = shard.runtime().getAgent().getClusterClock();
     this.request = request;
     this.profile = profile;
     this.describeOnly = describeOnly;
@@ -246,8 +250,29 @@ public final class PendingStatement extends PendingRequest {
     }
   }
 
+  /** Whether the statement has had no effect, and loses nothing if its proxy sends it again. */
+  public boolean isReturnable() {
+    return request.transaction() == null
+        && !isRunning()
+        && abortError == null
+        && !profile.takesAdvisoryLock
+        && !isCopy();
+  }
+
+  /** Ends a statement that {@link #isReturnable} with a reply that makes the proxy retry it. */
+  public void returnToProxy() {
+    if (isReturnable()) {
+      isReturned = true;
+      abort(new SqlException(SqlState.UNAVAILABLE, "the shard is draining"));
+    }
+  }
+
   @Override
-  ShardReply annotateReply(ShardReply reply) {
+  ShardReply annotateReply(ShardReply original) {
+    ShardReply reply =
+        isReturned && original instanceof Failed(SqlException error) && error.equals(abortError)
+            ? new NotExecuted(Reason.UNAVAILABLE)
+            : original;
     profile.recordReply(reply);
     if (timestampRead != null) {
       return timestampRead.finishAttempt(this, reply);
@@ -288,6 +313,22 @@ public final class PendingStatement extends PendingRequest {
     if (batchedCommit != null) {
       batchedCommit.finish();
     }
+  }
+
+  /**
+   * Aborts the statement and returns true if its client's {@code statement_timeout} has expired.
+   */
+  public boolean abortIfExpired() {
+    if (request.deadlineTime() == 0) {
+      return false;
+    }
+    long earliest = clock.getEarliest();
+    if (earliest == ClusterClock.UNKNOWN || earliest < request.deadlineTime()) {
+      return false;
+    }
+    abort(
+        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+    return true;
   }
 
   public void beginBackendWait(BackendPool.Purpose purpose) {

@@ -99,7 +99,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       context.connections().removeConnection(cancelKey);
     }
     if (established != null) {
-      established.activity().cancelTimeout();
+      established.activity().close();
       established.session().close();
     }
     if (replication != null) {
@@ -204,6 +204,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     }
   }
 
+  String getClientHost() {
+    return ((InetSocketAddress) channel.remoteAddress()).getHostString();
+  }
+
   Optional<SessionActivity> describeActivity() {
     return Optional.ofNullable(established)
         .map(
@@ -271,6 +275,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             (session, failure) -> {
               if (failure != null) {
                 terminate(SqlException.from(failure));
+                return;
+              }
+              if (!channel.isActive()) {
+                session.close();
                 return;
               }
               loginTimeout.cancel(false);
