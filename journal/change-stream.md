@@ -41,4 +41,7 @@ The copy includes `pg_logical/snapshots`. By `snapbuild.c`, a slot without the s
 
 ## Tests
 
-`StreamSimulationTest` runs the sequencer and the merger over 300 seeds, and fails without each of six rules.
+`StreamSimulationTest` runs the sequencer and the merger over 300 seeds, and fails without each of six rules. Its first run found that two transactions with one timestamp, committed in
+opposite orders on two shards, made each part's insert wait for the other's delete. Shards now sort such transactions by their IDs.
+
+Debezium closes its connection and starts again within milliseconds. It found the slot still leased, and waited 10 s. A start, an advance and a drop now wait up to a second for the release.

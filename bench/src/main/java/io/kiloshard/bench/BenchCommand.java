@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       ScoreCommand.class,
       IdsCommand.class,
       DeepPageCommand.class,
+      StreamCommand.class,
       MergeCommand.class
     })
 public final class BenchCommand {}

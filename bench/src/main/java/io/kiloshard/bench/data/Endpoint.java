@@ -48,9 +48,16 @@ public record Endpoint(
 
   /** Opens a connection that fails after {@code timeoutSeconds} without a reply; 0 is no limit. */
   public Connection openConnection(int timeoutSeconds) throws SQLException {
+    return openConnection("socketTimeout=" + timeoutSeconds);
+  }
+
+  public Connection openReplicationConnection() throws SQLException {
+    return openConnection("replication=database&preferQueryMode=simple&assumeMinServerVersion=15");
+  }
+
+  private Connection openConnection(String parameters) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://%s?socketTimeout=%d%s"
-            .formatted(this, timeoutSeconds, tls ? "&sslmode=require" : ""),
+        "jdbc:postgresql://%s?%s%s".formatted(this, parameters, tls ? "&sslmode=require" : ""),
         user,
         password);
   }

@@ -16,6 +16,7 @@ import io.kiloshard.metadata.Versioned;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** A proxy's access to the cluster's replication slots. Most methods block. Thread-safe. */
 public final class ReplicationSlots {
   private static final int MAX_SLOT_COUNT = 256;
+  private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_RELEASE_POLL_COUNT = 20;
 
   /** The parameter of {@code kiloshard.pg_list_replication_slots}. */
   public record Description(String currentLsn, List<SlotStatus> slots) {}
@@ -97,8 +100,8 @@ public final class ReplicationSlots {
   }
 
   /** Fails if a connection other than {@code ownLease} uses the slot. */
-  public void dropSlot(String name, Slot.@Nullable Lease ownLease) {
-    updateRegistry(
+  public void dropSlot(String name, Slot.@Nullable Lease ownLease) throws InterruptedException {
+    updateIdleSlot(
         registry -> {
           requireIdleSlot(registry, name, ownLease);
           return registry.withoutSlot(name);
@@ -106,10 +109,10 @@ public final class ReplicationSlots {
   }
 
   /** Confirms the changes up to {@code lsn}, and returns the slot's new position. */
-  public long advanceSlot(String name, long lsn) {
+  public long advanceSlot(String name, long lsn) throws InterruptedException {
     long targetLsn = Math.min(lsn, readCurrentLsn());
     SlotRegistry updated =
-        updateRegistry(
+        updateIdleSlot(
             registry -> {
               Slot slot = requireIdleSlot(registry, name, null);
               requireIntact(slot);
@@ -168,6 +171,23 @@ public final class ReplicationSlots {
           SlotRegistry changed = change.apply(registry.withoutAbandonedSlots(nowMillis));
           return time.isKnown() ? changed.withClock(time.latest(), nowMillis) : changed;
         });
+  }
+
+  /**
+   * Applies a {@code change} that fails while another connection uses its slot. A client that has
+   * just disconnected expects the slot to be free, so this first waits for its release.
+   */
+  SlotRegistry updateIdleSlot(UnaryOperator<SlotRegistry> change) throws InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return updateRegistry(change);
+      } catch (SqlException e) {
+        if (attemptCount == MAX_RELEASE_POLL_COUNT || !e.hasSqlState(SqlState.OBJECT_IN_USE)) {
+          throw e;
+        }
+      }
+      Thread.sleep(RELEASE_POLL_INTERVAL);
+    }
   }
 
   static Slot requireSlot(SlotRegistry registry, String name) {

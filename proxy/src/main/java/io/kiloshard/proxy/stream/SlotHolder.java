@@ -91,7 +91,6 @@ public final class SlotHolder {
         }
       }
       cancellationCheck.run();
-      Thread.sleep(ChangeLogClient.RETRY_DELAY);
     }
   }
 
@@ -114,7 +113,7 @@ public final class SlotHolder {
       throws InterruptedException {
     Slot slot =
         ReplicationSlots.requireSlot(
-            slots.updateRegistry(registry -> acquireSlot(registry, name)), name);
+            slots.updateIdleSlot(registry -> acquireSlot(registry, name)), name);
     var started = new Streaming(name);
     streaming = started;
     try {

@@ -53,7 +53,8 @@ public final class ChangeSequencer implements AutoCloseable {
     }
   }
 
-  private record Transaction(long timestamp, long commitMicros, long startOffset, long endOffset) {}
+  /** {@code idHash} is that of a cross-shard transaction's ID, and otherwise 0. */
+  private record Transaction(long timestamp, int idHash, long commitMicros, long startOffset, long endOffset) {}
 
   /** {@code maxTimestamp} is the highest one that was decoded before {@code lsn}. */
   private record ResumePoint(long lsn, Context context, long maxTimestamp) {}
@@ -77,6 +78,7 @@ public final class ChangeSequencer implements AutoCloseable {
   // The current transaction. A timestamp of 0 means that no client has written in it.
   private long startOffset;
   private long timestamp;
+  private int idHash;
   private long loggedWatermark;
 
   /**
@@ -150,6 +152,7 @@ public final class ChangeSequencer implements AutoCloseable {
   /** See "Commit timestamps" in docs/architecture.md. */
   private void readTimestamps(String[] words) {
     Json.checkFormatVersion("a timestamp message", Integer.parseInt(words[0]), 1);
+    idHash = words.length > 3 ? words[3].hashCode() : 0;
     switch (words[1]) {
       case "commit" -> timestamp = Long.parseLong(words[2]);
       case "prepare" -> timestamp = findDecidedTimestamp(words[3], Long.parseLong(words[2]));
@@ -181,7 +184,7 @@ public final class ChangeSequencer implements AutoCloseable {
         throw new OrderViolationException(
             "a commit at timestamp %d follows watermark %d".formatted(timestamp, watermark));
       }
-      pending.add(new Transaction(timestamp, commitMicros, startOffset, buffer.getSize()));
+      pending.add(new Transaction(timestamp, idHash, commitMicros, startOffset, buffer.getSize()));
     }
     if (loggedWatermark != 0) {
       watermark = Math.max(watermark, loggedWatermark);
@@ -195,8 +198,9 @@ public final class ChangeSequencer implements AutoCloseable {
    * with the result, which need not be stored if there is no chunk.
    */
   public Checkpoint sealChunks(Consumer<Chunk> sink) {
-    // The sort is stable, so transactions with one timestamp keep the order of the WAL.
-    pending.sort(Comparator.comparingLong(Transaction::timestamp));
+    // Transactions with one timestamp are independent. In different orders on two shards, the
+    // merger could not order the changes of their keys.
+    pending.sort(Comparator.comparingLong(Transaction::timestamp).thenComparingInt(Transaction::idHash));
     var writer = new ChunkCodec.Writer(recorder.relationsById, chunkBytes, sink);
     int sealedCount = 0;
     for (; sealedCount < pending.size(); sealedCount++) {
@@ -231,7 +235,7 @@ public final class ChangeSequencer implements AutoCloseable {
             long offset = buffer.getSize();
             old.visitRecords(
                 next.startOffset, next.endOffset, record -> buffer.getOutput().writeBytes(record));
-            return new Transaction(next.timestamp, next.commitMicros, offset, buffer.getSize());
+            return new Transaction(next.timestamp, next.idHash, next.commitMicros, offset, buffer.getSize());
           });
     }
   }

@@ -249,7 +249,6 @@ class ChangeStreamTest {
         "INSERT INTO orders SELECT n, n FROM generate_series(1, 200000) n",
         "DELETE FROM orders WHERE id = 1");
     Transaction first = readTransaction();
-    consumer.endStream();
     consumer.close();
 
     consumer = new StreamConsumer(cluster, 0, "feed", "everything");

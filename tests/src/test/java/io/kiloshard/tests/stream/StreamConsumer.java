@@ -61,7 +61,6 @@ final class StreamConsumer implements AutoCloseable {
               .withSlotName(slotName)
               .withSlotOption("proto_version", 1)
               .withSlotOption("publication_names", publicationNames)
-              .withStatusInterval(200, TimeUnit.MILLISECONDS)
               .start();
     } catch (SQLException e) {
       connection.close();
@@ -109,14 +108,13 @@ final class StreamConsumer implements AutoCloseable {
     return stream.getLastReceiveLSN().asLong();
   }
 
-  /** The next status update has {@code lsn}. */
-  void confirmPosition(long lsn) {
+  void confirmPosition(long lsn) throws SQLException {
     stream.setFlushedLSN(LogSequenceNumber.valueOf(lsn));
+    stream.forceUpdateStatus();
   }
 
-  /** Sends the confirmed position, and returns when the proxy has released the slot. */
+  /** Returns when the proxy has stored the confirmed position and released the slot. */
   void endStream() throws SQLException {
-    stream.forceUpdateStatus();
     stream.close();
   }
 
