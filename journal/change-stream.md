@@ -42,6 +42,8 @@ The copy includes `pg_logical/snapshots`. By `snapbuild.c`, a slot without the s
 ## Tests
 
 `StreamSimulationTest` runs the sequencer and the merger over 300 seeds, and fails without each of six rules. Its first run found that two transactions with one timestamp, committed in
-opposite orders on two shards, made each part's insert wait for the other's delete. Shards now sort such transactions by their IDs.
+opposite orders on two shards, made each part's insert wait for the other's delete. Shards now sort such transactions by their IDs. Its second run found that the hash of a primary key was the 10-bit bucket, so that unrelated keys blocked each other.
+
+A row of 38 MB stalled the stream, because the JSON of control calls limits a string to 20 MB. A large row now spans several chunks, which also bounds each call and each stored value.
 
 Debezium closes its connection and starts again within milliseconds. It found the slot still leased, and waited 10 s. A start, an advance and a drop now wait up to a second for the release.

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 final class StreamCommand implements Callable<Integer> {
   private static final long POSTGRES_EPOCH_MILLIS = 946_684_800_000L;
 
-  /** The lag is the time from a transaction's commit, by the server's wall clock, to its arrival. */
+  /** The lag is the time from a transaction's commit, by the server's wall clock, to its arrival. It omits the commits before the stream began. */
   record Report(
       long changeCount,
       long insertCount,
@@ -47,6 +47,7 @@ final class StreamCommand implements Callable<Integer> {
   private int durationSeconds;
 
   private final Histogram lagMillis = new Histogram(3);
+  private long startMillis;
   private long changeCount;
   private long insertCount;
 
@@ -57,6 +58,7 @@ final class StreamCommand implements Callable<Integer> {
         Connection replication = endpoint.openReplicationConnection()) {
       long startNanos = System.nanoTime();
       PGReplicationStream stream = startStream(replication);
+      startMillis = System.currentTimeMillis();
       while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(durationSeconds)) {
         readMessage(stream);
       }
@@ -96,8 +98,10 @@ final class StreamCommand implements Callable<Integer> {
     insertCount += type == 'I' ? 1 : 0;
     if (type == 'C') {
       long commitMicros = message.getLong(message.position() + 1 + 2 * Long.BYTES);
-      lagMillis.recordValue(
-          Math.max(0, System.currentTimeMillis() - POSTGRES_EPOCH_MILLIS - commitMicros / 1000));
+      long commitMillis = POSTGRES_EPOCH_MILLIS + commitMicros / 1000;
+      if (commitMillis >= startMillis) {
+        lagMillis.recordValue(Math.max(0, System.currentTimeMillis() - commitMillis));
+      }
       stream.setFlushedLSN(stream.getLastReceiveLSN());
     }
   }

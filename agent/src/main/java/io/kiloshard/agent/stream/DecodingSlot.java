@@ -57,6 +57,7 @@ final class DecodingSlot implements AutoCloseable {
               .copyDual(
                   "START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names 'kiloshard_moves', messages 'true')"
                       .formatted(name, Lsn.format(lsn)));
+      confirmPosition(0);
     } catch (SQLException e) {
       connection.close();
       throw e;
@@ -141,7 +142,8 @@ final class DecodingSlot implements AutoCloseable {
   /** Lets PostgreSQL remove the WAL of the commits before {@code lsn}. */
   void confirmPosition(long lsn) throws SQLException {
     ByteBuffer status = ByteBuffer.allocate(2 + 4 * Long.BYTES);
-    status.put((byte) 'r').putLong(lsn).putLong(lsn).putLong(lsn);
+    // While the written position is behind, PostgreSQL sends a keepalive after each WAL flush.
+    status.put((byte) 'r').putLong(Long.MAX_VALUE).putLong(lsn).putLong(lsn);
     stream.writeToCopy(status.array(), 0, status.capacity());
     stream.flushCopy();
   }

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 
 /** Sends {@link ChangeLogCalls} to the shards' agents. Most methods block. Thread-safe. */
 record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient client) {
-  static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** How long the creation of a slot waits for a shard that is not being served. */
@@ -69,8 +69,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
             shard,
             ChangeLogCalls.START_METHOD,
             new ChangeLogCalls.Start(shard.id(), timestamp),
-            Long.class,
-            CALL_TIMEOUT);
+            Long.class);
     boolean mayHaveRows =
         shard.state() != ShardInfo.State.CREATING
             || view.getCatalog().shardIds().contains(shard.id());
@@ -85,7 +84,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
     return callShards(
             listShards(view.getRoutingTable(), Set.of()),
             shard ->
-                callShard(shard, ChangeLogCalls.CLOCK_METHOD, shard.id(), Long.class, CALL_TIMEOUT)
+                callShard(shard, ChangeLogCalls.CLOCK_METHOD, shard.id(), Long.class)
                     .exceptionally(_ -> 0L))
         .values()
         .stream()
@@ -105,7 +104,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
     callShards(
             listShards(table, memberIds),
             shard ->
-                callShard(shard, ChangeLogCalls.LIST_METHOD, shard.id(), int[].class, CALL_TIMEOUT))
+                callShard(shard, ChangeLogCalls.LIST_METHOD, shard.id(), int[].class))
         .forEach(
             (shard, logIds) -> {
               for (int logId : logIds) {
@@ -115,8 +114,8 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
     return holders;
   }
 
-  CompletableFuture<Page> readLog(ShardInfo holder, Read request, Duration timeout) {
-    return callShard(holder, ChangeLogCalls.READ_METHOD, request, Page.class, timeout);
+  CompletableFuture<Page> readLog(ShardInfo holder, Read request) {
+    return callShard(holder, ChangeLogCalls.READ_METHOD, request, Page.class);
   }
 
   private static List<ShardInfo> listShards(RoutingTable table, Set<Integer> memberIds) {
@@ -130,13 +129,12 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
   }
 
   private <R> CompletableFuture<R> callShard(
-      ShardInfo shard, String method, Object request, Class<R> replyType, Duration timeout) {
+      ShardInfo shard, String method, Object request, Class<R> replyType) {
     return client.callAsync(
         shard.getPrimaryNode().agentAddress().toSocketAddress(),
         method,
         request,
-        replyType,
-        timeout);
+        replyType, CALL_TIMEOUT);
   }
 
   private static <R> Map<ShardInfo, R> callShards(

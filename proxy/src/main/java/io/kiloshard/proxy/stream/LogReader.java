@@ -11,7 +11,6 @@ import io.kiloshard.core.stream.Slot;
 import io.kiloshard.replication.stream.ChangeMerger;
 import io.kiloshard.replication.stream.ChunkCodec;
 import io.kiloshard.replication.stream.LoggedChange;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,15 +35,14 @@ final class LogReader {
   private static final int LOOKAHEAD_BYTES = 512 << 10;
 
   private static final int TOTAL_READ_BYTES = 4 << 20;
-  private static final Duration MAX_READ_TIMEOUT = Duration.ofSeconds(30);
   private static final long POLL_MILLIS = 100;
 
   private static final class Log {
     final int id;
     final ChangeMerger.Input input;
+    final ChunkCodec.Reader decoder = new ChunkCodec.Reader();
     Cursor cursor;
     ShardInfo holder;
-    Duration timeout = ChangeLogClient.CALL_TIMEOUT;
     boolean isReading;
 
     Log(int id, ChangeMerger merger, ShardInfo holder) {
@@ -139,7 +137,7 @@ final class LogReader {
               highestTimestamp,
               maxBytes);
       client
-          .readLog(log.holder, request, log.timeout)
+          .readLog(log.holder, request)
           .whenComplete((page, failure) -> replies.add(new Reply(log, page, failure)));
     }
   }
@@ -150,18 +148,14 @@ final class LogReader {
     log.isReading = false;
     if (page == null) {
       obstacle = reply.failure == null ? "" : SqlException.from(reply.failure).getMessage();
-      // A chunk with a large row may need more time.
-      log.timeout =
-          log.timeout.compareTo(MAX_READ_TIMEOUT) < 0 ? log.timeout.plusSeconds(1) : log.timeout;
       return;
     }
     if (page.lossReason() != null) {
       throw Slot.createLossError(slotName, page.lossReason());
     }
-    log.timeout = ChangeLogClient.CALL_TIMEOUT;
     List<LoggedChange> changes = new ArrayList<>();
     for (Chunk chunk : page.chunks()) {
-      changes.addAll(ChunkCodec.decodeChunk(chunk.data()));
+      changes.addAll(log.decoder.decodeChunk(chunk.data()));
       log.cursor = chunk.cursor();
       highestTimestamp = Math.max(highestTimestamp, chunk.cursor().timestamp());
     }

@@ -14,8 +14,9 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * The stored form of a change log. A chunk is a JSON header with its length, and then records. A
- * record is its length, its type, and either a transaction's times or a change of that transaction.
+ * The stored form of a change log. A block is its length, a JSON header with its length, and then
+ * records. A record is its length, its type, and either a transaction's times or a change of that
+ * transaction. A block is one chunk, except that a large row has its own block of several chunks.
  */
 public final class ChunkCodec {
   private static final int FORMAT_VERSION = 1;
@@ -49,8 +50,25 @@ public final class ChunkCodec {
     output.setInt(recordIndex, output.writerIndex() - recordIndex);
   }
 
-  public static List<LoggedChange> decodeChunk(byte[] chunk) {
-    ByteBuf input = Unpooled.wrappedBuffer(chunk);
+  /** Decodes the chunks of one log, in their order. */
+  public static final class Reader {
+    private final List<byte[]> pieces = new ArrayList<>();
+    private int missingBytes;
+
+    /** Returns no change until a large row's last chunk. */
+    public List<LoggedChange> decodeChunk(byte[] chunk) {
+      missingBytes = (pieces.isEmpty() ? Unpooled.wrappedBuffer(chunk).readInt() : missingBytes) - chunk.length;
+      pieces.add(chunk);
+      if (missingBytes > 0) {
+        return List.of();
+      }
+      ByteBuf block = Unpooled.wrappedBuffer(pieces.toArray(byte[][]::new));
+      pieces.clear();
+      return decodeBlock(block.skipBytes(Integer.BYTES));
+    }
+  }
+
+  private static List<LoggedChange> decodeBlock(ByteBuf input) {
     Header header =
         Json.decode(ByteBufUtil.getBytes(input.readSlice(input.readInt())), Header.class);
     var changes = new ArrayList<LoggedChange>();
@@ -96,6 +114,10 @@ public final class ChunkCodec {
     }
 
     void addRecord(long timestamp, long commitMicros, ByteBuf record) {
+      boolean isLarge = record.readableBytes() > chunkBytes;
+      if (isLarge) {
+        flush();
+      }
       if (timestamp != lastTimestamp || !records.isReadable()) {
         int index = records.writerIndex();
         records.writeInt(0).writeByte(TRANSACTION).writeLong(timestamp).writeLong(commitMicros);
@@ -106,23 +128,28 @@ public final class ChunkCodec {
           record.getInt(record.readerIndex() + RELATIONS_OFFSET), relationsById::get);
       records.writeBytes(record);
       if (records.readableBytes() >= chunkBytes) {
-        flush();
+        writeBlock(isLarge ? chunkBytes : Integer.MAX_VALUE);
       }
     }
 
     void flush() {
       if (records.isReadable()) {
-        byte[] header = Json.encode(new Header(FORMAT_VERSION, usedRelations));
-        byte[] data = new byte[Integer.BYTES + header.length + records.readableBytes()];
-        Unpooled.wrappedBuffer(data)
-            .clear()
-            .writeInt(header.length)
-            .writeBytes(header)
-            .writeBytes(records);
-        records.clear();
-        usedRelations.clear();
+        writeBlock(Integer.MAX_VALUE);
+      }
+    }
+
+    private void writeBlock(int maxChunkBytes) {
+      byte[] header = Json.encode(new Header(FORMAT_VERSION, usedRelations));
+      int blockBytes = 2 * Integer.BYTES + header.length + records.readableBytes();
+      ByteBuf block =
+          Unpooled.wrappedBuffer(
+              Unpooled.copyInt(blockBytes, header.length), Unpooled.wrappedBuffer(header), records.retainedSlice());
+      while (block.isReadable()) {
+        byte[] data = ByteBufUtil.getBytes(block.readSlice(Math.min(maxChunkBytes, block.readableBytes())));
         sink.accept(new Chunk(new Cursor(lastTimestamp, chunkCount++), data));
       }
+      records.clear();
+      usedRelations.clear();
     }
   }
 }

@@ -82,6 +82,7 @@ class StreamSimulationTest {
     private final TreeMap<Long, List<String>> received = new TreeMap<>();
     private final List<ChangeMerger.Input> inputs = new ArrayList<>();
     private final Cursor[] cursors = new Cursor[SHARD_COUNT];
+    private final ChunkCodec.Reader[] decoders = new ChunkCodec.Reader[SHARD_COUNT];
     private ChangeMerger merger;
     private List<String> openTransaction;
     private long lastEndedTimestamp;
@@ -192,7 +193,8 @@ class StreamSimulationTest {
 
     private void addRow(
         List<Part> parts, char operation, int oid, String key, List<String> changes) {
-      parts.forEach(part -> part.rows.add(createRow(operation, oid, key, "")));
+      String value = random.nextInt(20) == 0 ? "a value of several chunks".repeat(5) : "";
+      parts.forEach(part -> part.rows.add(createRow(operation, oid, key, value)));
       changes.add(operation + " " + key);
     }
 
@@ -243,6 +245,7 @@ class StreamSimulationTest {
       for (int index = 0; index < SHARD_COUNT; index++) {
         inputs.add(merger.addInput(index));
         cursors[index] = Cursor.after(position);
+        decoders[index] = new ChunkCodec.Reader();
       }
     }
 
@@ -258,7 +261,7 @@ class StreamSimulationTest {
       List<Chunk> read = unread.stream().limit(random.nextInt(1, 4)).toList();
       var changes = new ArrayList<LoggedChange>();
       for (Chunk chunk : read) {
-        changes.addAll(ChunkCodec.decodeChunk(chunk.data()));
+        changes.addAll(decoders[index].decodeChunk(chunk.data()));
         cursors[index] = chunk.cursor();
         highestReadTimestamp = Math.max(highestReadTimestamp, chunk.cursor().timestamp());
       }

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.stream;
 
+import java.util.stream.Stream;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /** The contents of the change stream, and the life of a slot, without faults. */
 class ChangeStreamTest {
-  private static final int RETENTION_BYTES = 12 << 20;
+  private static final int RETENTION_BYTES = 20 << 20;
   private static TestCluster cluster;
   private Connection connection;
   private StreamConsumer consumer;
@@ -114,7 +115,7 @@ class ChangeStreamTest {
         "CREATE TEMPORARY TABLE scratch AS SELECT 1 AS one",
         "INSERT INTO notes VALUES ('a')",
         "INSERT INTO users VALUES (1, 'a@example.com', 7)");
-    for (int bucket : List.of(Buckets.hashInteger(1) & Buckets.MASK, Buckets.HOME_BUCKET)) {
+    for (int bucket : List.of(Buckets.hashInteger(1), Buckets.HOME_BUCKET)) {
       cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-1");
       cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-2");
     }
@@ -263,6 +264,20 @@ class ChangeStreamTest {
   }
 
   @Test
+  void deliversALargeRow() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE files (body text)",
+        "INSERT INTO files VALUES ('before'), (repeat('0123456789', 1600000)), ('after')");
+
+    assertThat(readChanges().stream().map(String::hashCode))
+        .containsExactlyElementsOf(
+            Stream.of("before", "0123456789".repeat(1_600_000), "after")
+                .map(body -> ("INSERT files {body=" + body + "}").hashCode())
+                .toList());
+  }
+
+  @Test
   void failsASlotBeyondTheRetentionAndFreesTheShards() throws Exception {
     executeSql(connection, "CREATE TABLE files (body text)");
     for (int index = 0; index <= RETENTION_BYTES >> 20; index++) {
@@ -300,7 +315,9 @@ class ChangeStreamTest {
     assertThat(cluster.getStatus().at("/slots/0/lag_micros").asLong()).isGreaterThan(900_000);
     assertThat(cluster.sumMetric(Role.CONTROLLER, "kiloshard_slot_max_lag_seconds"))
         .isGreaterThan(0.9);
-    assertThat(cluster.queryShards("SELECT FROM kiloshard.change_chunks")).hasSize(1);
+    waitUntil(
+        "only the unconfirmed change is stored",
+        () -> cluster.queryShards("SELECT FROM kiloshard.change_chunks").size() == 1);
     assertSqlState("55006", connection, "SELECT pg_drop_replication_slot('feed')");
 
     consumer.confirmPosition(transaction.endLsn());
