@@ -9,6 +9,7 @@ import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -51,6 +52,7 @@ public final class ClusterView {
   final ClusterClock clock;
   final int proxyLoopCount;
   final int outageWaitPercent;
+  public final ClientPools clientPools = new ClientPools();
   final LongAdder pageFallbackCount = new LongAdder();
   private final Map<CutReason, LongAdder> cutCounts = new ConcurrentHashMap<>();
 
@@ -61,6 +63,7 @@ public final class ClusterView {
 
   private volatile RoutingIndex routing;
   private volatile Catalogs catalogs;
+  private volatile SlowMachines slowMachines = SlowMachines.NONE;
   private volatile Restart restart = new Restart(List.of(), 0);
 
   public ClusterView(ClusterClock clock, ClusterConfig config) {
@@ -174,6 +177,14 @@ public final class ClusterView {
                           earlier -> earlier.schemaVersion() >= committed.history().baseVersion())
                       .toList());
     }
+  }
+
+  public void updateSlowMachines(SlowMachines machines) {
+    slowMachines = machines;
+  }
+
+  public SlowMachines getSlowMachines() {
+    return slowMachines;
   }
 
   public void expectRestart(List<Integer> shardIds) {

@@ -96,7 +96,8 @@ final class TimestampReader implements AutoCloseable {
             0,
             scope,
             0,
-            false);
+            false,
+            0);
     ShardReply reply =
         CompletableFuture.supplyAsync(() -> client.sendRequest(request), group)
             .thenCompose(future -> future)
