@@ -11,6 +11,7 @@ import io.kiloshard.core.stream.ChangeLogCalls.Page;
 import io.kiloshard.core.stream.ChangeLogCalls.Read;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.proxy.transport.ClusterView;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -114,8 +115,14 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
     return holders;
   }
 
-  CompletableFuture<Page> readLog(ShardInfo holder, Read request) {
-    return callShard(holder, ChangeLogCalls.READ_METHOD, request, Page.class);
+  /** The timeout grows with {@code failureCount}, because a slow network may be the cause. */
+  CompletableFuture<Page> readLog(ShardInfo holder, Read request, int failureCount) {
+    return client.callAsync(
+        getAgentAddress(holder), ChangeLogCalls.READ_METHOD, request, Page.class, CALL_TIMEOUT.multipliedBy(1 + Math.min(failureCount, 9)));
+  }
+
+  private static InetSocketAddress getAgentAddress(ShardInfo shard) {
+    return shard.getPrimaryNode().agentAddress().toSocketAddress();
   }
 
   private static List<ShardInfo> listShards(RoutingTable table, Set<Integer> memberIds) {
@@ -130,8 +137,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
 
   private <R> CompletableFuture<R> callShard(
       ShardInfo shard, String method, Object request, Class<R> replyType) {
-    return client.callAsync(
-        shard.getPrimaryNode().agentAddress().toSocketAddress(),
+    return client.callAsync(getAgentAddress(shard),
         method,
         request,
         replyType, CALL_TIMEOUT);

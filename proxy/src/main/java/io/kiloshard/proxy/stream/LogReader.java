@@ -43,6 +43,7 @@ final class LogReader {
     final ChunkCodec.Reader decoder = new ChunkCodec.Reader();
     Cursor cursor;
     ShardInfo holder;
+    int failureCount;
     boolean isReading;
 
     Log(int id, ChangeMerger merger, ShardInfo holder) {
@@ -137,7 +138,7 @@ final class LogReader {
               highestTimestamp,
               maxBytes);
       client
-          .readLog(log.holder, request)
+          .readLog(log.holder, request, log.failureCount)
           .whenComplete((page, failure) -> replies.add(new Reply(log, page, failure)));
     }
   }
@@ -146,6 +147,7 @@ final class LogReader {
     Log log = reply.log;
     Page page = reply.page;
     log.isReading = false;
+    log.failureCount = page == null ? log.failureCount + 1 : 0;
     if (page == null) {
       obstacle = reply.failure == null ? "" : SqlException.from(reply.failure).getMessage();
       return;
