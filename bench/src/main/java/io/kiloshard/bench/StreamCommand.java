@@ -21,7 +21,10 @@ import picocli.CommandLine.Option;
 final class StreamCommand implements Callable<Integer> {
   private static final long POSTGRES_EPOCH_MILLIS = 946_684_800_000L;
 
-  /** The lag is the time from a transaction's commit, by the server's wall clock, to its arrival. It omits the commits before the stream began. */
+  /**
+   * The lag is the time from a transaction's commit, by the server's wall clock, to its arrival. It
+   * omits the commits before the stream began.
+   */
   record Report(
       long changeCount,
       long insertCount,

@@ -104,8 +104,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
     var holders = new HashMap<Integer, ShardInfo>();
     callShards(
             listShards(table, memberIds),
-            shard ->
-                callShard(shard, ChangeLogCalls.LIST_METHOD, shard.id(), int[].class))
+            shard -> callShard(shard, ChangeLogCalls.LIST_METHOD, shard.id(), int[].class))
         .forEach(
             (shard, logIds) -> {
               for (int logId : logIds) {
@@ -118,7 +117,11 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
   /** The timeout grows with {@code failureCount}, because a slow network may be the cause. */
   CompletableFuture<Page> readLog(ShardInfo holder, Read request, int failureCount) {
     return client.callAsync(
-        getAgentAddress(holder), ChangeLogCalls.READ_METHOD, request, Page.class, CALL_TIMEOUT.multipliedBy(1 + Math.min(failureCount, 9)));
+        getAgentAddress(holder),
+        ChangeLogCalls.READ_METHOD,
+        request,
+        Page.class,
+        CALL_TIMEOUT.multipliedBy(1 + Math.min(failureCount, 9)));
   }
 
   private static InetSocketAddress getAgentAddress(ShardInfo shard) {
@@ -137,10 +140,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
 
   private <R> CompletableFuture<R> callShard(
       ShardInfo shard, String method, Object request, Class<R> replyType) {
-    return client.callAsync(getAgentAddress(shard),
-        method,
-        request,
-        replyType, CALL_TIMEOUT);
+    return client.callAsync(getAgentAddress(shard), method, request, replyType, CALL_TIMEOUT);
   }
 
   private static <R> Map<ShardInfo, R> callShards(

@@ -54,7 +54,8 @@ public final class ChangeSequencer implements AutoCloseable {
   }
 
   /** {@code idHash} is that of a cross-shard transaction's ID, and otherwise 0. */
-  private record Transaction(long timestamp, int idHash, long commitMicros, long startOffset, long endOffset) {}
+  private record Transaction(
+      long timestamp, int idHash, long commitMicros, long startOffset, long endOffset) {}
 
   /** {@code maxTimestamp} is the highest one that was decoded before {@code lsn}. */
   private record ResumePoint(long lsn, Context context, long maxTimestamp) {}
@@ -200,7 +201,8 @@ public final class ChangeSequencer implements AutoCloseable {
   public Checkpoint sealChunks(Consumer<Chunk> sink) {
     // Transactions with one timestamp are independent. In different orders on two shards, the
     // merger could not order the changes of their keys.
-    pending.sort(Comparator.comparingLong(Transaction::timestamp).thenComparingInt(Transaction::idHash));
+    pending.sort(
+        Comparator.comparingLong(Transaction::timestamp).thenComparingInt(Transaction::idHash));
     var writer = new ChunkCodec.Writer(recorder.relationsById, chunkBytes, sink);
     int sealedCount = 0;
     for (; sealedCount < pending.size(); sealedCount++) {
@@ -235,7 +237,8 @@ public final class ChangeSequencer implements AutoCloseable {
             long offset = buffer.getSize();
             old.visitRecords(
                 next.startOffset, next.endOffset, record -> buffer.getOutput().writeBytes(record));
-            return new Transaction(next.timestamp, next.idHash, next.commitMicros, offset, buffer.getSize());
+            return new Transaction(
+                next.timestamp, next.idHash, next.commitMicros, offset, buffer.getSize());
           });
     }
   }

@@ -57,7 +57,9 @@ public final class ChunkCodec {
 
     /** Returns no change until a large row's last chunk. */
     public List<LoggedChange> decodeChunk(byte[] chunk) {
-      missingBytes = (pieces.isEmpty() ? Unpooled.wrappedBuffer(chunk).readInt() : missingBytes) - chunk.length;
+      missingBytes =
+          (pieces.isEmpty() ? Unpooled.wrappedBuffer(chunk).readInt() : missingBytes)
+              - chunk.length;
       pieces.add(chunk);
       if (missingBytes > 0) {
         return List.of();
@@ -143,9 +145,12 @@ public final class ChunkCodec {
       int blockBytes = 2 * Integer.BYTES + header.length + records.readableBytes();
       ByteBuf block =
           Unpooled.wrappedBuffer(
-              Unpooled.copyInt(blockBytes, header.length), Unpooled.wrappedBuffer(header), records.retainedSlice());
+              Unpooled.copyInt(blockBytes, header.length),
+              Unpooled.wrappedBuffer(header),
+              records.retainedSlice());
       while (block.isReadable()) {
-        byte[] data = ByteBufUtil.getBytes(block.readSlice(Math.min(maxChunkBytes, block.readableBytes())));
+        byte[] data =
+            ByteBufUtil.getBytes(block.readSlice(Math.min(maxChunkBytes, block.readableBytes())));
         sink.accept(new Chunk(new Cursor(lastTimestamp, chunkCount++), data));
       }
       records.clear();

@@ -130,7 +130,8 @@ final class RowRecorder {
   private int hashGlobalKey(ByteBuf message, int[] offsets) {
     int hash = 0;
     for (int index : globalKeyIndexes) {
-      byte[] value = ByteBufUtil.getBytes(message, offsets[index], offsets[index + 1] - offsets[index]);
+      byte[] value =
+          ByteBufUtil.getBytes(message, offsets[index], offsets[index + 1] - offsets[index]);
       hash = (31 * hash + (int) Buckets.hashBytesExtended(value)) | 1;
     }
     return hash;
