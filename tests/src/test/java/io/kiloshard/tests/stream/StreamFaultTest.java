@@ -1,5 +1,7 @@
 package io.kiloshard.tests.stream;
 
+import java.sql.Connection;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,10 @@ class StreamFaultTest {
       }
       cluster.runCommand("shard", "add");
       ledger.waitForCommits();
+      try (Connection connection = cluster.openConnection()) {
+        // Moves handle the updates of such a table differently.
+        Sql.executeSql(connection, "ALTER TABLE accounts REPLICA IDENTITY FULL");
+      }
       cluster.runCommand("shard", "remove", "shard-0");
       ledger.waitForCommits();
       // Without a clock, only the stream's reads raise an idle shard's timestamps.
