@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.controller.health.ShardHealth;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
@@ -43,7 +42,6 @@ final class FailoverSimulation {
   ShardInfo publishedShard = ShardInfo.createInitial(0, "replica-0", "identity", List.of());
   int removalCount;
   ShardHealth health = ShardHealth.UNKNOWN;
-  SlowStandbyPolicy.BackendCounts backendCounts = new SlowStandbyPolicy.BackendCounts(1, 0);
 
   final List<SimulatedController> controllers = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();

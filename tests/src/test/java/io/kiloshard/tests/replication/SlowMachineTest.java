@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.TestCluster;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -19,7 +20,14 @@ class SlowMachineTest extends FailoverFixture {
 
   @Test
   void switchesOverWithoutErrorAndLeavesTheSlowNodeOut() throws Exception {
-    cluster = TestCluster.builder().withShards(1).withAgents(3).withStandbys(2).start();
+    // A busy host can lengthen a stop, and a failover must not replace the switchover.
+    cluster =
+        TestCluster.builder()
+            .withShards(1)
+            .withAgents(3)
+            .withStandbys(2)
+            .withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 10_000)
+            .start();
     load = new CounterLoad(cluster);
     waitForShard(FIRST, false);
     load.verifyProgress("start");
