@@ -1,8 +1,8 @@
 package io.kiloshard.tests.stream;
 
-import java.sql.Connection;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
