@@ -11,6 +11,7 @@ import io.kiloshard.core.stream.ChangeLogCalls.Page;
 import io.kiloshard.core.stream.ChangeLogCalls.Read;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.proxy.transport.ClusterView;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ import java.util.stream.Collectors;
 
 /** Sends {@link ChangeLogCalls} to the shards' agents. Most methods block. Thread-safe. */
 record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient client) {
-  static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** How long the creation of a slot waits for a shard that is not being served. */
@@ -69,8 +70,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
             shard,
             ChangeLogCalls.START_METHOD,
             new ChangeLogCalls.Start(shard.id(), timestamp),
-            Long.class,
-            CALL_TIMEOUT);
+            Long.class);
     boolean mayHaveRows =
         shard.state() != ShardInfo.State.CREATING
             || view.getCatalog().shardIds().contains(shard.id());
@@ -85,7 +85,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
     return callShards(
             listShards(view.getRoutingTable(), Set.of()),
             shard ->
-                callShard(shard, ChangeLogCalls.CLOCK_METHOD, shard.id(), Long.class, CALL_TIMEOUT)
+                callShard(shard, ChangeLogCalls.CLOCK_METHOD, shard.id(), Long.class)
                     .exceptionally(_ -> 0L))
         .values()
         .stream()
@@ -104,8 +104,7 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
     var holders = new HashMap<Integer, ShardInfo>();
     callShards(
             listShards(table, memberIds),
-            shard ->
-                callShard(shard, ChangeLogCalls.LIST_METHOD, shard.id(), int[].class, CALL_TIMEOUT))
+            shard -> callShard(shard, ChangeLogCalls.LIST_METHOD, shard.id(), int[].class))
         .forEach(
             (shard, logIds) -> {
               for (int logId : logIds) {
@@ -115,8 +114,18 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
     return holders;
   }
 
-  CompletableFuture<Page> readLog(ShardInfo holder, Read request, Duration timeout) {
-    return callShard(holder, ChangeLogCalls.READ_METHOD, request, Page.class, timeout);
+  /** The timeout grows with {@code failureCount}, because a slow network may be the cause. */
+  CompletableFuture<Page> readLog(ShardInfo holder, Read request, int failureCount) {
+    return client.callAsync(
+        getAgentAddress(holder),
+        ChangeLogCalls.READ_METHOD,
+        request,
+        Page.class,
+        CALL_TIMEOUT.multipliedBy(1 + Math.min(failureCount, 9)));
+  }
+
+  private static InetSocketAddress getAgentAddress(ShardInfo shard) {
+    return shard.getPrimaryNode().agentAddress().toSocketAddress();
   }
 
   private static List<ShardInfo> listShards(RoutingTable table, Set<Integer> memberIds) {
@@ -130,13 +139,8 @@ record ChangeLogClient(ClusterView view, MetadataStore metadata, ControlClient c
   }
 
   private <R> CompletableFuture<R> callShard(
-      ShardInfo shard, String method, Object request, Class<R> replyType, Duration timeout) {
-    return client.callAsync(
-        shard.getPrimaryNode().agentAddress().toSocketAddress(),
-        method,
-        request,
-        replyType,
-        timeout);
+      ShardInfo shard, String method, Object request, Class<R> replyType) {
+    return client.callAsync(getAgentAddress(shard), method, request, replyType, CALL_TIMEOUT);
   }
 
   private static <R> Map<ShardInfo, R> callShards(
