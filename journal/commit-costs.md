@@ -36,7 +36,7 @@ An exchange costs a backend 140 µs here and 47 µs in one PostgreSQL, with the 
 
 ## Roofline
 
-Without any bookkeeping, and so without detection of old disks, recovery or a change stream, `checkout` gains 23%. **No design with one PostgreSQL transaction for each part reaches 0.6**, which needs about 60% more.
+Without any bookkeeping, and so without detection of old disks, recovery or a change stream, `checkout` gains 23%. **No design with one PostgreSQL transaction for each part reaches 0.6**, which needs about twice the rate below.
 Only parts that share a PostgreSQL transaction can. That was not built. Intent rows cover only inserts under five conditions, for a calculated 25%, and
 moves, cuts, restore points, caches and the change stream would each have to treat them as prepared parts.
 
@@ -51,6 +51,18 @@ A name has room for about 11 keys or 48 buckets, where the locks held 16 keys an
 
 The empty parts were meant for updates by a column that does not route. That guess was wrong: such a plan already locates its row first, and gained nothing.
 The first test passed without the change for the same reason. Ranges, lists of keys and misses by key do gain. A part still prepares if a trigger, function or subquery may have written or locked something.
+
+## Result
+
+**Both targets are missed.** Commit b3d0b6a6 on 24 shards with 500,000 orders, against one PostgreSQL on the same 6 CPUs, in three alternating runs of 3 to 5 s without a wrong answer:
+
+| ops/s | Kiloshard | One PostgreSQL | Ratio of medians | c59aa665, an hour earlier |
+|---|---|---|--:|---|
+| `checkout`; 384 and 64 connections | 10,535; 10,506; 11,089 | 36,150; 38,071; 33,789 | 0.29 | 8,799 to 10,143 in four runs |
+| `hot-stock`; 50 connections | 11,899; 10,849; 10,004 | 37,727; 33,674; 35,697 | 0.30 | 11,533 in one run |
+
+The last column did not alternate with the others, and the builds differ in more than these changes, so it shows no gain by itself. The targets' setting, 64 shards on 16 cores, was not measured.
+A first series had ratios of 0.6, because PostgreSQL still held the rows of an older loader and failed the checks.
 
 ## Rejected
 
