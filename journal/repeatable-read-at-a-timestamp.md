@@ -27,6 +27,9 @@ The proxy keeps one request open on each shard, which the agent answers at once 
 without knowing of a restart would get `40001`, where the cut had waited for it. Without a lease on a restarting shard, the transaction takes a cut as before. Cuts are still shared for that reason,
 since all sessions poll during a failover.
 
+A silent host ends no request, so a transaction that begins before the proxy notices the silence gets `40001` on that shard after the failover. `RestartErrorsTest` found this. Only a wait for
+every shard could prevent it, so that is done only where the first query uses no shard. A new primary could serve timestamps above its ceiling, but that is up to 250 ms ahead, which is most of the gap.
+
 The history is 750 ms old under a lease, which tolerates a stall of 650 ms. A transaction ignores the horizon that DDL raises, as PostgreSQL's does. It notices a move only in the moved buckets,
 and filters foreign rows otherwise. Two kinds of commit cannot be hidden, and end the history: a shard's join, and a prepared part of an earlier epoch, whose ID the agent lacks.
 

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.proxy.transport.Futures;
+
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.LeaseHistory;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -52,6 +54,23 @@ final class HistoryLeases {
                 .map(lease -> lease.answerOrTimeout)
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> missing.stream().allMatch(Lease::allowsTimestamps));
+  }
+
+  /**
+   * Completes with whether every shard with a standby answers now. A lease outlasts the start of
+   * its host's silence, and the next primary has no history.
+   */
+  CompletableFuture<Boolean> probeReplicatedShards() {
+    List<Integer> shardIds =
+        client.listOwnerShardIds().stream().filter(client::expectsShortOutage).toList();
+    CompletableFuture<Boolean> isAnswered =
+        Futures.mapConcurrently(
+                shardIds, id -> client.sendRequest(new LeaseHistory(id, /* awaitsEnd= */ false)))
+            .thenApply(replies -> replies.stream().allMatch(ShardReply.Completed.class::isInstance));
+    if (!isAnswered.isDone()) {
+      client.scheduleDelay(SILENCE_MILLIS).thenRun(() -> isAnswered.complete(false));
+    }
+    return isAnswered;
   }
 
   private final class Lease {

@@ -67,6 +67,17 @@ public final class SnapshotRetention {
                     : CompletableFuture.completedFuture(Optional.empty()));
   }
 
+  /** The same after a first query that says nothing about the shards that the transaction uses. */
+  static CompletableFuture<Optional<SnapshotRetention>> takeSnapshotOnAnyShard(ShardClient client) {
+    return HistoryLeases.of(client)
+        .probeReplicatedShards()
+        .thenCompose(
+            isAnswered ->
+                isAnswered
+                    ? takeSnapshot(client, client.chooseShard())
+                    : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
   private static CompletableFuture<Optional<SnapshotRetention>> requestTimestamp(
       ShardClient client, int shardId, int attemptCount) {
     var retention = new SnapshotRetention(client, RetainSnapshot.NOW, /* isForTransaction= */ true);

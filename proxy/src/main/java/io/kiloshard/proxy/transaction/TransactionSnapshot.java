@@ -12,7 +12,8 @@ import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ final class TransactionSnapshot {
       return CompletableFuture.allOf();
     }
     if (isolation == Isolation.REPEATABLE_READ) {
-      return takeClusterSnapshot(client::chooseShard);
+      return takeClusterSnapshot(() -> SnapshotRetention.takeSnapshotOnAnyShard(client));
     }
     if (taken == null) {
       taken =
@@ -90,10 +91,10 @@ final class TransactionSnapshot {
         });
   }
 
-  private CompletableFuture<?> takeClusterSnapshot(IntSupplier firstShardId) {
+  private CompletableFuture<?> takeClusterSnapshot(Supplier<CompletableFuture<Optional<SnapshotRetention>>> retentionSource) {
     if (taken == null || taken.isCompletedExceptionally()) {
       taken =
-          SnapshotRetention.takeSnapshot(client, firstShardId.getAsInt())
+          retentionSource.get()
               .thenCompose(
                   retained -> {
                     retention = retained.orElse(null);
@@ -136,7 +137,7 @@ final class TransactionSnapshot {
         return CompletableFuture.allOf();
       }
       if (taken != null || !isTaken && client.getView().getCatalog().shardIds().size() > 1) {
-        return takeClusterSnapshot(() -> shardId)
+        return takeClusterSnapshot(() -> SnapshotRetention.takeSnapshot(client, shardId))
             .thenCompose(
                 _ ->
                     retention == null
