@@ -42,6 +42,9 @@ on a busy host, at half of each run's ceiling. Each row includes those above it.
 | While a backlog of transactions shrinks, no refused one is admitted, and the timeout is extended | 21,200 | 5.2 s | About 11 s |
 | Proxies retry a slow primary every 400 to 800 ms instead of 60 | 9,500 | 2.8 s | 8.1 s |
 
+At commit 8bab7978, with 13,800 ops/s on 12 CPUs of a host with a load average of 95, the verdict came after 3.7 s and the election after 7.7 s; the standby serves 1 s later. The backlog had gone after 17 s,
+and goodput was then 89 to 99% for 12 s, before it fell again for an unknown reason, possibly the host's load. Until the switchover, 1,674 statements for the slow shard got `53300`. No run on a quiet host has been made.
+
 A log of the wait reasons showed each cause. About 100 cross-shard transactions waited for backends, and finished at 30 a second. One round of the event loop took 250 ms,
 because it was refusing the retries of 3,000 sessions. The drain used to admit the refused transactions after 0.5, 1.5 and 3.5 s, since an admitted one can wait for them on another shard.
 It now does so only once the count has stopped falling.
@@ -62,4 +65,7 @@ In `tenth-speed+standbys` it was never released. Commits of the two shards with 
 ## Evidence
 
 - `SlowMachineDetectorTest` is a table of slow and of merely busy machines. `SlowReplicaTest` runs the production replicator with arbitrary verdicts among the other faults, for 1,200 seeds.
-- `SlowMachineTest` stops a real machine for 90% of the time.
+- `SlowMachineTest` stops a real machine for 90% of the time. Its first fault listed the processes while they were stopped, which once took long enough for an ordinary failover.
+- Ten busy loops on the one CPU of a primary's machine gave the reason `cpu` after 4 s. With 900 clients that waited for a slow only standby, it was released about 2 s after the backlog began.
+- `bin/verify` with the faults `slow` and `move`, 4 agents and standbys: 419,717 operations, 25 faults, no violation.
+- The disk and network probes have not met a real fault.
