@@ -78,7 +78,7 @@ public final class Drain {
     long startMillis = Environment.getEpochMillis();
     updateAll(
         executor -> {
-          executor.getResources().isolation().setRefusesTransactionCuts(true);
+          executor.snapshots.setDraining(true);
           executor.setMaxStartMillis(startMillis);
         });
     while (!tryStartDraining(ignoresSessionLocks)) {
