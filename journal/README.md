@@ -50,6 +50,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [plan-tree](plan-tree.md) | One tree of operators; a page is read before its join, and a write locks only the shards with matching rows |
 | [global-unique-keys](global-unique-keys.md) | A claim commits before its row, and a rival revokes its token |
 | [plan-cache](plan-cache.md) | Inlined literals become parameters of a shared plan |
+| [literal-patterns](literal-patterns.md) | Literal SQL is compared with a parsed text, and nested literals become parameters once they vary |
 | [offset-paging](offset-paging.md) | A rank search whose last round proves itself |
 | [schema-changes](schema-changes.md) | Run the DDL, read the resulting schema, and roll back if it breaks a rule |
 | [client-sessions](client-sessions.md) | The proxy holds session state, so backends are shared |
@@ -112,6 +113,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [shard-planning](shard-planning.md) | Batches plan with the costs of cached pages |
 | [cold-caches](cold-caches.md) | Fixed costs are higher in a real run than in a loop |
 | [cpu-affinity](cpu-affinity.md) | Busy event loops get a CPU of their own |
+| [statement-cost](statement-cost.md) | The floor that PgBouncer sets, spare proxy loops, polling in agents, and what limits the standard tools |
 | [one-client-latency](one-client-latency.md) | A loop polls while one client is active |
 | [tail-latency](tail-latency.md) | Garbage collection and other causes of the p99 |
 | [proxy-footprint](proxy-footprint.md) | A proxy within 150 MB |

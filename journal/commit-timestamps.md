@@ -49,7 +49,7 @@ Three runs of 30 rounds on an otherwise idle 32-core host, with the three loads 
 The standard mix loses 3.8% ±2.5 on average, against a target of at most 5%. At a load average of 70, one more run gave −3.3% ±4.6 and +3.6% ±3.9. The escrow group's second exchange is not measured.
 
 A batch's reads precede its writes, so their results now arrive before the flush. Answering them then is the last column, and more than repays the second exchange. Reads share a batch with writes only while a busy host
-paces its batches, so only the first load gains. That variant exists only in the experiment so far; it needs the fault tests under load.
+paces its batches, so only the first load gains. That variant is now [in use](statement-cost.md#changes).
 
 ## The two commit protocols
 

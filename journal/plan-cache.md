@@ -40,7 +40,7 @@ JIT compilation was probably unfinished, so only the direction and the shard col
 ## Costs
 
 - An invalid literal is reported when it is bound, with the same SQLSTATE but without a position.
-- Literals in subqueries, join conditions and function arguments still give one cache entry for each value.
+- Literals in subqueries, join conditions and function arguments gave one cache entry for each value. A [later change](literal-patterns.md) replaces those that vary, and saves the parse.
 - Caching froze `'now'::timestamptz` and `date 'today'` outside the templated clauses, because PostgreSQL
   converts them when it parses. Such a literal now gets a comment with the transaction's time, so each
   statement that has one is planned afresh.
