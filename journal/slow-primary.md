@@ -68,4 +68,5 @@ In `tenth-speed+standbys` it was never released. Commits of the two shards with 
 - `SlowMachineTest` stops a real machine for 90% of the time. Its first fault listed the processes while they were stopped, which once took long enough for an ordinary failover.
 - Ten busy loops on the one CPU of a primary's machine gave the reason `cpu` after 4 s. With 900 clients that waited for a slow only standby, it was released about 2 s after the backlog began.
 - `bin/verify` with the faults `slow` and `move`, 4 agents and standbys: 419,717 operations, 25 faults, no violation.
+- A run with `slow` alone: 209,850 operations, 16 faults, no violation. Its three switchovers were all refused by the drain, so the checker has not yet seen one complete.
 - The disk and network probes have not met a real fault.
