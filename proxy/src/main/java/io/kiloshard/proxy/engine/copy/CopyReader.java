@@ -128,8 +128,11 @@ final class CopyReader {
           "a COPY row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
     }
     var batch = new Batch(data, bounds.build().toArray(), lineNumbers.build().toArray(), isAtEnd);
-    data = Arrays.copyOfRange(data, usedBytes, end);
-    length = data.length;
+    // The next batch is probably as large, and so needs no larger buffer.
+    byte[] next = new byte[isAtEnd ? end - usedBytes : end + end / 8];
+    length = end - usedBytes;
+    System.arraycopy(data, usedBytes, next, 0, length);
+    data = next;
     return batch;
   }
 }

@@ -42,8 +42,12 @@ public final class BulkTransfer {
   /** A row's position is below 2 to this power. */
   public static final int POSITION_BITS = 24;
 
-  /** Up to this size of the local index on every shard, an exchange costs more than it saves. */
-  private static final long MAX_SMALL_INDEX_BYTES = 16 << 10;
+  /** An index can be far smaller than the rows, as it stores a repeated key only once. */
+  private static final String SIZE_QUERY =
+      "SELECT greatest(pg_catalog.pg_relation_size(pg_catalog.to_regclass($1)), pg_catalog.pg_relation_size($2::pg_catalog.text::pg_catalog.regclass) / 3)";
+
+  /** Up to this estimate on every shard, an exchange costs more than it saves. */
+  private static final long MAX_SMALL_BYTES = 16 << 10;
 
   /** A shard gets at least 4 partitions, and this many rounds then use all positions. */
   private static final int MAX_ROUND_COUNT = 1 << 12;
@@ -102,8 +106,9 @@ public final class BulkTransfer {
     ShardCall sizeQuery =
         ShardCall.ofText(
                 Access.READ,
-                "SELECT coalesce(pg_catalog.pg_relation_size(pg_catalog.to_regclass($1)), 0)",
-                definition.localIndex.toSql())
+                SIZE_QUERY,
+                definition.localIndex.toSql(),
+                definition.source.name().toSql())
             .withEffects(new Effects(List.of(definition.source.name()), List.of(), Set.of()));
     return gateway
         .scatterCall(BucketSet.ALL, _ -> sizeQuery)
@@ -111,7 +116,7 @@ public final class BulkTransfer {
             replies -> {
               var sizes = replies.stream().mapToLong(BulkTransfer::decodeSize).summaryStatistics();
               long roundCount = Math.ceilDiv(sizes.getSum(), computeRoundBytes());
-              if (sizes.getMax() <= MAX_SMALL_INDEX_BYTES || roundCount > MAX_ROUND_COUNT) {
+              if (sizes.getMax() <= MAX_SMALL_BYTES || roundCount > MAX_ROUND_COUNT) {
                 return CompletableFuture.completedFuture(false);
               }
               return Futures.runSequentially(
@@ -125,7 +130,7 @@ public final class BulkTransfer {
     return Long.parseLong(new String(reply.result().rows().decodeRows().getFirst()[0], UTF_8));
   }
 
-  /** A row can take three times the space of its index entry, and queries need some too. */
+  /** The rows can take three times their estimate, and queries need some too. */
   private long computeRoundBytes() {
     return Math.clamp(
         limits.spillBytes() / 4 * gateway.countAgents(),
