@@ -9,12 +9,13 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [isolation](isolation.md) | Fences, validation by age, and cuts on logical clocks. Retained snapshots fail at the user's commit rate |
 | [cluster-clock](cluster-clock.md) | Intervals from a quorum of ID servers. One wait rule covers nodes with and without a clock |
+| [change-stream](change-stream.md) | One decoder and one log table for each shard, merged by timestamp in any proxy. Slots are positions in ZooKeeper |
 | [commit-timestamps](commit-timestamps.md) | Issued between the last statement and COMMIT, logged in the WAL, and bounded by a durable ceiling. Both commit protocols stay |
 | [constructed-snapshots](constructed-snapshots.md) | A read at a timestamp imports a real snapshot that also hides the later commits |
 | [statement-executor](statement-executor.md) | One loop repeats statements, with one savepoint and one budget. Redirects and pages repeat only a call |
 | [cluster-simulation](cluster-simulation.md) | The real proxy and agent run in virtual time, over a model of PostgreSQL's wire protocol |
 | [repeatable-read-at-a-timestamp](repeatable-read-at-a-timestamp.md) | The first shard chooses the timestamp. The others keep a short history, and retain the snapshot after 100 ms |
-| [timestamp-reads-in-the-proxy](timestamp-reads-in-the-proxy.md) | The first call decides; one agent confirms that the timestamp is not in the past |
+| [timestamp-reads-in-the-proxy](timestamp-reads-in-the-proxy.md) | The first call decides; quiet rows need no margin, and a quiet partition no snapshot |
 | [page-cache-isolation](page-cache-isolation.md) | A page waits for published pending writes, and then queries their shard |
 | [busy-listing-cuts](busy-listing-cuts.md) | A page that waits for commits is copied first, so that later ones stay out of it |
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
@@ -22,11 +23,13 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
 | [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-costs](commit-costs.md) | Each step of a transaction with its cost. Footprints move into names, empty parts leave the commit, and both protocols stay |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
-| [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads hold commits instead of importing snapshots |
+| [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads held commits instead of importing snapshots, until they read at a timestamp |
 | [id-scheme](id-scheme.md) | Leased segments of time; the clock is only a hint |
 | [failover](failover.md) | Stock streaming replication, with commits waiting for all promotable standbys |
+| [slow-primary](slow-primary.md) | Probes that load does not explain find a slow machine, and a drain returns its backlog to the proxies |
 | [backups-at-full-size](backups-at-full-size.md) | Agents archive, restores fetch on demand, and the archive stores its schedule |
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
 | [standby-rebuild](standby-rebuild.md) | The launcher spools WAL on the standby, and replays it offline until the slot suffices |
@@ -106,7 +109,9 @@ time. The [manual](../README.md#manual) describes today's.
 | [merchant-pages](merchant-pages.md) | Scatter, cache and global index compared |
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
-| [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses |
+| [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses, and a very slow one hands its listings over |
+| [slow-shard-share](slow-shard-share.md) | A shard that stays slow gets half of a client's pool, and a short queue |
+| [admission-pipeline](admission-pipeline.md) | One list of stages, one wait reason at a time, and the client's deadline |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |
 | [shard-planning](shard-planning.md) | Batches plan with the costs of cached pages |
 | [cold-caches](cold-caches.md) | Fixed costs are higher in a real run than in a loop |

@@ -17,11 +17,13 @@ import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
+import io.kiloshard.agent.stream.ChangeLogService;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
@@ -131,6 +133,7 @@ public final class AgentServer implements AutoCloseable {
     closeActions.add(MachineReporter.install(context));
     OldTransactionReporter.install(context);
     ArchiveService.install(context);
+    ChangeLogService.install(context);
 
     closeActions.add(Recovery.install(context)::close);
     context.addActivationHook(CeilingWait::waitForCeiling);
@@ -155,6 +158,9 @@ public final class AgentServer implements AutoCloseable {
     }
     context.watchRoutingTable(shards::assignShards);
     context.getMetadataStore().watchRoutingTable(context::updateRoutingTable);
+    context
+        .getMetadataStore()
+        .watchRecord(SlowMachines.PATH, SlowMachines.class, context::updateSlowMachines);
     metrics.setReadinessCheck(shards::areAllActive);
   }
 }

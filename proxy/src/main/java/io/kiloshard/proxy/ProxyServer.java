@@ -6,6 +6,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.net.Transport;
@@ -24,11 +25,14 @@ import io.kiloshard.proxy.ddl.MembershipService;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
+import io.kiloshard.proxy.frontend.ProxyLoops;
 import io.kiloshard.proxy.frontend.SqlListener;
 import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
+import io.kiloshard.proxy.stream.ReplicationSlots;
+import io.kiloshard.proxy.transport.ClientPools;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.CutReason;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -57,13 +61,20 @@ public final class ProxyServer implements AutoCloseable {
   private ProxyServer(ClusterConfig config, NodeConfig node) {
     drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
     metrics = MetricsServer.start(config, node.name());
-    group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
-    group.forEach(loop -> BusyPoller.install(loop, config));
+    var loops = new ProxyLoops(config, node);
+    group = loops.getGroup();
+    // Backends on the same host share the CPUs of these loops.
+    group.forEach(loop -> BusyPoller.install(loop, config, () -> false));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
     clockSampler = ClockSampler.start(config, node.name(), metrics.getRegistry());
     var view = new ClusterView(clockSampler.getClock(), config);
     FunctionCounter.builder(
             "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
+        .register(metrics.getRegistry());
+    FunctionCounter.builder(
+            "kiloshard.proxy.slow.shard.rejections",
+            view.clientPools,
+            ClientPools::getRejectionCount)
         .register(metrics.getRegistry());
     for (CutReason reason : CutReason.values()) {
       FunctionCounter.builder(
@@ -73,6 +84,7 @@ public final class ProxyServer implements AutoCloseable {
     }
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
+    metadata.watchRecord(SlowMachines.PATH, SlowMachines.class, view::updateSlowMachines);
     metadata.watchRecord(
         RestartNotice.RECORD_PATH,
         RestartNotice.class,
@@ -80,10 +92,11 @@ public final class ProxyServer implements AutoCloseable {
 
     RpcSecurity security = RpcSecurity.from(config);
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
-    Map<EventLoop, SessionServices> services =
-        createServices(config, group, view, security, schemaCleaner);
-    ShardClient shardClient = services.values().iterator().next().shardClient();
     controlClient = new ControlClient(security);
+    var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
+    Map<EventLoop, SessionServices> services =
+        createServices(config, group, view, security, schemaCleaner, slots);
+    ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
         ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
@@ -91,7 +104,7 @@ public final class ProxyServer implements AutoCloseable {
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
         new SqlListener(
-            config, node, group, services::get, metrics.getRegistry(), methods, controlClient);
+            config, node, loops, services::get, metrics.getRegistry(), methods, controlClient);
     rpcServer = RpcServer.start(group, node.getListenAddress(node.rpcPort()), security, methods);
     CompletableFuture<?> catalog = shardClient.loadCatalog();
     CompletableFuture<?> analysis =
@@ -128,7 +141,8 @@ public final class ProxyServer implements AutoCloseable {
       EventLoopGroup group,
       ClusterView view,
       RpcSecurity security,
-      TemporarySchemaCleaner schemaCleaner) {
+      TemporarySchemaCleaner schemaCleaner,
+      ReplicationSlots slots) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
@@ -145,6 +159,7 @@ public final class ProxyServer implements AutoCloseable {
               ddlEngine,
               schemaCleaner,
               settingResolver,
+              slots,
               resultMemory));
     }
     return services;

@@ -66,7 +66,7 @@ public final class ShardIsolation {
   private final Map<TransactionId, PendingDecision> pendingDecisions = new LinkedHashMap<>();
   private final LinkedHashMap<TransactionId, Long> recentTimestamps = new LinkedHashMap<>();
   private final ShardClock clock;
-  private final TimestampCeiling ceiling;
+  public final TimestampCeiling ceiling;
   private final TimestampHistory timestampHistory;
   private boolean refusesTransactionCuts;
 
@@ -115,6 +115,14 @@ public final class ShardIsolation {
         timestamp <= endedTimestamp
             && present.stream()
                 .noneMatch(fence -> fence.isDecided() && fence.getTimestamp() <= timestamp);
+  }
+
+  /** Tests whether the state at {@code timestamp} is known to equal that at {@code other}. */
+  public boolean hasSameState(long timestamp, long other) {
+    long high = Math.max(timestamp, other);
+    clock.observeTimestamp(high);
+    return fences.stream().allMatch(fence -> fence.isDecided() || fence.getTimestamp() > high)
+        && !timestampHistory.mayHaveChangeBetween(Math.min(timestamp, other), high);
   }
 
   /** Whether a statement with {@code footprint} would have to wait in {@link #passFences}. */

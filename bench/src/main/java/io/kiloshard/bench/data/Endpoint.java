@@ -21,6 +21,9 @@ public record Endpoint(
     String host, int port, String database, String user, String password, boolean tls) {
   private static final int DEFAULT_PORT = 5432;
 
+  /** Each generator process is an application with a connection pool of its own. */
+  private static final String APPLICATION_NAME = "kiloshard-bench-" + ProcessHandle.current().pid();
+
   /** Parses {@code postgresql://user:password@host:port/database[?sslmode=require]}. */
   public static Endpoint parse(String url) {
     URI uri = URI.create(url.strip());
@@ -48,9 +51,16 @@ public record Endpoint(
 
   /** Opens a connection that fails after {@code timeoutSeconds} without a reply; 0 is no limit. */
   public Connection openConnection(int timeoutSeconds) throws SQLException {
+    return openConnection("socketTimeout=" + timeoutSeconds);
+  }
+
+  public Connection openReplicationConnection() throws SQLException {
+    return openConnection("replication=database&preferQueryMode=simple&assumeMinServerVersion=15");
+  }
+
+  private Connection openConnection(String parameters) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://%s?socketTimeout=%d%s"
-            .formatted(this, timeoutSeconds, tls ? "&sslmode=require" : ""),
+        "jdbc:postgresql://%s?%s%s".formatted(this, parameters, tls ? "&sslmode=require" : ""),
         user,
         password);
   }
@@ -64,7 +74,15 @@ public record Endpoint(
                   .trustManager(InsecureTrustManagerFactory.INSTANCE)
                   .build()
               : null,
-          Map.of("user", user, "database", database, "client_encoding", "UTF8"),
+          Map.of(
+              "user",
+              user,
+              "database",
+              database,
+              "client_encoding",
+              "UTF8",
+              "application_name",
+              APPLICATION_NAME),
           password);
     } catch (SSLException e) {
       throw new UncheckedIOException(e);

@@ -9,6 +9,8 @@ public enum Setting {
 
   /** Event loop threads of each proxy. */
   PROXY_EVENT_LOOPS(2, 1, 256),
+  /** Further ones, which get new sessions only while the host's other proxies have almost none. */
+  PROXY_SPARE_EVENT_LOOPS(0, 0, 256),
   /** Client sessions of each proxy. */
   PROXY_MAX_CONNECTIONS(10_000, 1, 1_000_000),
   /** How long a stopping proxy waits for open transactions. */
@@ -106,6 +108,11 @@ public enum Setting {
 
   /** Moves slow down while they make short statements or commits take longer in an agent. */
   MOVE_TARGET_LATENCY_MILLIS(25, 1, Integer.MAX_VALUE),
+
+  // Change stream
+
+  /** Most bytes of unconfirmed changes that each shard keeps. A slot that needs more is lost. */
+  CHANGE_RETENTION_BYTES(8L << 30, 1 << 16, Long.MAX_VALUE),
 
   // Shard processes
 

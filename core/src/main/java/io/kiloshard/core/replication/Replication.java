@@ -65,6 +65,9 @@ public final class Replication {
 
   public static final String SLOT_PREFIX = "standby_";
 
+  /** Starts the name of the logical slot that feeds a shard's change log, on each of its nodes. */
+  public static final String CHANGE_SLOT_PREFIX = "kiloshard_changes_";
+
   /** Matches the application name in a value of primary_conninfo. */
   public static final Pattern APPLICATION_NAME_OPTION =
       Pattern.compile("application_name=([\\w-]+)");

@@ -2,6 +2,8 @@ package io.kiloshard.proxy.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
@@ -16,16 +18,25 @@ import io.kiloshard.sql.rewrite.LiteralTemplate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the text of a data statement into a planned query. One instance serves all event loops. */
 public final class QueryEngine {
 
+  private static final int MAX_UNUSABLE_TEMPLATE_COUNT = 128;
+
   private final PlanCache cache;
+  private final Cache<PlanCache.Key, Boolean> unusableTemplates =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_UNUSABLE_TEMPLATE_COUNT)
+          .build();
   private final UniqueKeyCompiler uniqueKeyCompiler;
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;
   private final ExchangeLimits exchangeLimits;
+  private final ConcurrentPlannings plannings = new ConcurrentPlannings();
   private final ViewPrivileges viewPrivileges = new ViewPrivileges();
 
   public QueryEngine(ClusterConfig config, UniqueKeyCompiler uniqueKeyCompiler) {
@@ -55,6 +66,11 @@ public final class QueryEngine {
    */
   public CompletableFuture<PreparedQuery> prepare(
       QueryContext context, String sql, int[] parameterTypes) {
+    return prepare(context, sql, parameterTypes, /* mayWait= */ true);
+  }
+
+  private CompletableFuture<PreparedQuery> prepare(
+      QueryContext context, String sql, int[] parameterTypes, boolean mayWait) {
     PlanCache.Key key = PlanCache.createKey(context, sql, parameterTypes);
     List<Catalog> earlierCatalogs = context.getGateway().listEarlierCatalogs();
     PlanCache.Entry cached = cache.findPlan(key, earlierCatalogs);
@@ -70,9 +86,21 @@ public final class QueryEngine {
       return completedFuture(bound);
     }
     var statement = new ParsedStatement(sql, parameterTypes, key.catalog(), key.searchPath());
-    return runPlanner(
-        context,
-        session -> session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+    Supplier<CompletableFuture<PreparedQuery>> planner =
+        () ->
+            runPlanner(
+                context,
+                session ->
+                    session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+    return mayWait
+        ? plannings.planOrWait(
+            template == null
+                ? key
+                : PlanCache.createKey(context, template.getSql(), template.getParameterTypes()),
+            context.getGateway().getEventLoop(),
+            planner,
+            () -> prepare(context, sql, parameterTypes, /* mayWait= */ false))
+        : planner.get();
   }
 
   /**
@@ -81,8 +109,7 @@ public final class QueryEngine {
    */
   public @Nullable PreparedQuery bindCachedTemplate(
       QueryContext context, LiteralTemplate template) {
-    PlanCache.Key key =
-        PlanCache.createKey(context, template.getSql(), template.getParameterTypes());
+    PlanCache.Key key = createKey(context, template);
     PlanCache.Entry entry = cache.findPlan(key, context.getGateway().listEarlierCatalogs());
     if (entry == null) {
       return null;
@@ -93,6 +120,19 @@ public final class QueryEngine {
             new Description(new int[0], description.fields()),
             MapParametersOperator.bindLiterals(template.getParameters(), entry.query().root()))
         : null;
+  }
+
+  /** Records that {@code template} has no plan that {@link #bindCachedTemplate} can return. */
+  public void recordUnusableTemplate(QueryContext context, LiteralTemplate template) {
+    unusableTemplates.put(createKey(context, template), true);
+  }
+
+  public boolean isTemplateUnusable(QueryContext context, LiteralTemplate template) {
+    return unusableTemplates.getIfPresent(createKey(context, template)) != null;
+  }
+
+  private static PlanCache.Key createKey(QueryContext context, LiteralTemplate template) {
+    return PlanCache.createKey(context, template.getSql(), template.getParameterTypes());
   }
 
   /** See {@link StatementPlanner#planUnclaimedWrite}. */

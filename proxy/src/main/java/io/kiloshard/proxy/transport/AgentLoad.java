@@ -1,9 +1,11 @@
 package io.kiloshard.proxy.transport;
 
 import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.shard.ShardReply;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the queueing delay of one open connection to an agent. A slow request may be waiting for
@@ -13,9 +15,17 @@ import java.util.function.Supplier;
 final class AgentLoad {
   private static final long PROBE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long QUEUEING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  final StallTracker stalls;
+
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
   private final Supplier<CompletableFuture<?>> probeSender;
   private final Runnable replyListener;
+
+  /** Null unless the agent's machine is reported as slow. */
+  private @Nullable StandingQueueLimit queueLimit;
+
   private int pendingCount;
   private boolean sampling;
   private long sampleStartNanos;
@@ -25,10 +35,38 @@ final class AgentLoad {
   AgentLoad(Supplier<CompletableFuture<?>> probeSender, Runnable replyListener) {
     this.replyListener = replyListener;
     this.probeSender = probeSender;
+    stalls = new StallTracker(probeSender, Environment::getNanos);
   }
 
   boolean hasPendingRequests() {
     return pendingCount > 0;
+  }
+
+  /** Returns false if the agent, whose machine is slow, has a standing queue. */
+  boolean permitsSlowStatement() {
+    long nowNanos = Environment.getNanos();
+    if (queueLimit == null) {
+      queueLimit = new StandingQueueLimit(nowNanos);
+    }
+    return queueLimit.permitsRequest(nowNanos);
+  }
+
+  void removeQueueLimit() {
+    queueLimit = null;
+  }
+
+  private static <T> CompletableFuture<T> measureLatency(
+      StandingQueueLimit limit, CompletableFuture<T> reply) {
+    StandingQueueLimit.Window window = limit.recordRequest();
+    long sendNanos = Environment.getNanos();
+    return reply.whenComplete(
+        (value, _) ->
+            limit.recordReply(
+                window, value instanceof ShardReply.Completed, Environment.getNanos() - sendNanos));
+  }
+
+  boolean isDelayingRequests() {
+    return sampling && Environment.getNanos() - sampleStartNanos >= QUEUEING_DELAY_NANOS;
   }
 
   boolean permitsStatement() {
@@ -43,14 +81,17 @@ final class AgentLoad {
       sampling = true;
       sampleStartNanos = Environment.getNanos();
     }
-    return reply.whenComplete(
-        (_, _) -> {
-          pendingCount--;
-          replyListener.run();
-          if (isSample) {
-            finishSample();
-          }
-        });
+    stalls.recordRequest();
+    return (queueLimit == null ? reply : measureLatency(queueLimit, reply))
+        .whenComplete(
+            (_, _) -> {
+              pendingCount--;
+              stalls.recordReply();
+              replyListener.run();
+              if (isSample) {
+                finishSample();
+              }
+            });
   }
 
   void probeIfSlow(long nowNanos) {

@@ -14,6 +14,8 @@ public sealed interface Command {
 
   record DiscardTemporary() implements Command {}
 
+  record ImportSnapshot(String name) implements Command {}
+
   record SetConstraints(String sql) implements Command {}
 
   /** Transaction control. */

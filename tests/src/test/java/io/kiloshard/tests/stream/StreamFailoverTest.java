@@ -1,0 +1,75 @@
+package io.kiloshard.tests.stream;
+
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+class StreamFailoverTest {
+  private static final String FIRST = "shard-0";
+  private static final String SECOND = "shard-0-standby-0";
+
+  @Test
+  void continuesAcrossFailoversAndFailsIfTheStandbyLacksItsSlot() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withStandbys(1).start();
+        var ledger = new TransferLedger(cluster);
+        var follower = new LedgerFollower(cluster, "live")) {
+      ledger.startClients();
+      follower.startFollowing();
+      ledger.waitForCommits();
+      cluster.crashNode(FIRST);
+      waitForPrimary(cluster, SECOND);
+      ledger.waitForCommits();
+
+      cluster.startNode(FIRST);
+      waitForStandby(cluster, FIRST, SECOND);
+      cluster.runCommand("shard", "switchover", "shard-0");
+      ledger.waitForCommits();
+      ledger.close();
+      follower.checkFinalState();
+
+      waitForStandby(cluster, SECOND, FIRST);
+      try (Connection standby = cluster.openShardConnection(SECOND)) {
+        waitUntil(
+            "the standby's slot is dropped",
+            () ->
+                Sql.tryExecuteSql(
+                        standby,
+                        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+                    .equals("success"));
+      }
+      cluster.crashNode(FIRST);
+      follower.startFollowing();
+      waitUntil("the slot fails", () -> follower.getFailure() != null);
+      assertThat(follower.getFailure()).hasMessageContaining("slot was lost in a failover");
+    }
+  }
+
+  private static void waitForPrimary(TestCluster cluster, String nodeName) {
+    waitUntil(
+        nodeName + " is the primary",
+        () -> cluster.getStatus().at("/shards/0/primary").asText().equals(nodeName));
+  }
+
+  private static void waitForStandby(TestCluster cluster, String nodeName, String primaryName) {
+    waitUntil(
+        nodeName + " is promotable, and has a slot at or before the checkpoint",
+        () ->
+            cluster.getStatus().at("/shards/0/promotable_standbys/0").asText().equals(nodeName)
+                && hasUsableSlot(cluster, nodeName));
+    waitForPrimary(cluster, primaryName);
+  }
+
+  private static boolean hasUsableSlot(TestCluster cluster, String nodeName) throws SQLException {
+    try (Connection standby = cluster.openShardConnection(nodeName)) {
+      return !Sql.queryRows(
+              standby,
+              "SELECT FROM pg_replication_slots s JOIN kiloshard.change_logs l ON l.slot_name = s.slot_name AND confirmed_flush_lsn - '0/0' <= resume_lsn")
+          .isEmpty();
+    }
+  }
+}
