@@ -92,6 +92,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [second-release-performance](second-release-performance.md) | The figures of 593509b0 on one host, with peers, scores and all variants |
 | [combined-reads](combined-reads.md) | A batch's executions of one query run as one statement |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
+| [bulk-load](bulk-load.md) | Claims and entries are built through an exchange, and the benchmark computes a key's orders instead of indexing them |
 | [batch-pacing](batch-pacing.md) | How long a statement may wait for a larger batch |
 | [multi-round-pacing](multi-round-pacing.md) | A statement of several rounds waits less for each batch. A hint of idle sessions gained nothing |
 | [batch-limit](batch-limit.md) | Small pools are not paced. Limiting concurrent batches starved the proxies |
