@@ -23,6 +23,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
 | [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-costs](commit-costs.md) | Each step of a transaction with its cost. Footprints move into names, empty parts leave the commit, and both protocols stay |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
 | [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads held commits instead of importing snapshots, until they read at a timestamp |
@@ -92,6 +93,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [second-release-performance](second-release-performance.md) | The figures of 593509b0 on one host, with peers, scores and all variants |
 | [combined-reads](combined-reads.md) | A batch's executions of one query run as one statement |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
+| [bulk-load](bulk-load.md) | Claims and entries are built through an exchange, and the benchmark computes a key's orders instead of indexing them |
 | [batch-pacing](batch-pacing.md) | How long a statement may wait for a larger batch |
 | [multi-round-pacing](multi-round-pacing.md) | A statement of several rounds waits less for each batch. A hint of idle sessions gained nothing |
 | [batch-limit](batch-limit.md) | Small pools are not paced. Limiting concurrent batches starved the proxies |
