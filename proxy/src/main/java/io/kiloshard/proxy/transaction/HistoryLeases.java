@@ -1,9 +1,8 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.proxy.transport.Futures;
-
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.LeaseHistory;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,7 +65,8 @@ final class HistoryLeases {
     CompletableFuture<Boolean> isAnswered =
         Futures.mapConcurrently(
                 shardIds, id -> client.sendRequest(new LeaseHistory(id, /* awaitsEnd= */ false)))
-            .thenApply(replies -> replies.stream().allMatch(ShardReply.Completed.class::isInstance));
+            .thenApply(
+                replies -> replies.stream().allMatch(ShardReply.Completed.class::isInstance));
     if (!isAnswered.isDone()) {
       client.scheduleDelay(SILENCE_MILLIS).thenRun(() -> isAnswered.complete(false));
     }

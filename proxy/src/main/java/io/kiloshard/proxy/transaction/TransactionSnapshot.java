@@ -11,8 +11,8 @@ import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -91,10 +91,12 @@ final class TransactionSnapshot {
         });
   }
 
-  private CompletableFuture<?> takeClusterSnapshot(Supplier<CompletableFuture<Optional<SnapshotRetention>>> retentionSource) {
+  private CompletableFuture<?> takeClusterSnapshot(
+      Supplier<CompletableFuture<Optional<SnapshotRetention>>> retentionSource) {
     if (taken == null || taken.isCompletedExceptionally()) {
       taken =
-          retentionSource.get()
+          retentionSource
+              .get()
               .thenCompose(
                   retained -> {
                     retention = retained.orElse(null);
