@@ -54,8 +54,8 @@ public record Effects(
     /** Has NOWAIT or SKIP LOCKED, so its result can depend on any lock of another transaction. */
     OBSERVES_LOCKS,
     /**
-     * Is a write with a query that has a locking clause, so it can lock rows that it leaves
-     * unchanged.
+     * Has a locking clause, and is a write or has an OFFSET, so it can lock rows that its row count
+     * omits.
      */
     LOCKS_OTHER_ROWS,
     /** Is LOCK TABLE, which takes no snapshot. */

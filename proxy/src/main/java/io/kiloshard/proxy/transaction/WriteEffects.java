@@ -62,6 +62,8 @@ public final class WriteEffects {
           default -> false;
         }
         && effects.hasFlag(Effects.Flag.PLANNED)
+        // A trigger makes the read tables unknown. One that skips a row leaves that row locked.
+        && effects.readTables() != null
         && Collections.disjoint(effects.flags(), SIDE_EFFECT_FLAGS)
         && !mayHaveChangedData(statement, reply);
   }

@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenKind;
@@ -83,7 +84,10 @@ public final class EffectAnalyzer {
                     && !insert.getAssignments().isEmpty())) {
       flags.add(Effects.Flag.UPDATES_ON_CONFLICT);
     }
-    if (!isReadOnly && !analysis.writes().isEmpty() && !analysis.lockingBlocks().isEmpty()) {
+    if (!isReadOnly
+        && !analysis.lockingBlocks().isEmpty()
+        && (!analysis.writes().isEmpty()
+            || analysis.root().getStatement() instanceof Query query && query.offset() != null)) {
       flags.add(Effects.Flag.LOCKS_OTHER_ROWS);
     }
     if (!isReadOnly && observesLocks(names)) {

@@ -227,12 +227,17 @@ public final class LiteralExtractor {
         }
       }
       case Expression.Cast cast when !cast.hasModifier() -> visitCast(cast);
-      case Expression.Cast cast when !(cast.operand() instanceof Literal) ->
+      // A cast of ARRAY[...] passes its modifier to the elements, and that of an interval is a unit.
+      case Expression.Cast cast
+          when !(cast.operand() instanceof Literal)
+              && PARAMETER_CAST_TYPES.contains(cast.typeName()) ->
           visitNested(() -> visitValue(cast.operand()));
       case Operation operation -> visitOperation(operation);
       case Expression.Subquery subquery -> visitNested(() -> visitStatement(subquery.query()));
       case Expression.FunctionCall call
-          when call.names().size() == 1 && PLAIN_FUNCTION_NAMES.contains(call.getName()) ->
+          when call.names().size() == 1
+              && PLAIN_FUNCTION_NAMES.contains(call.getName())
+              && !(call.getName().equals("coalesce") && hasConstantComputation(call)) ->
           visitNested(() -> call.arguments().forEach(this::visitValue));
       case null, default -> {}
     }
@@ -274,11 +279,28 @@ public final class LiteralExtractor {
               .forEach(this::visitValue);
         }
       }
-      case EXISTS, ARRAY_QUERY, CASE, CASE_WITH_ELSE ->
+      case EXISTS, ARRAY_QUERY -> visitNested(() -> operands.forEach(this::visitValue));
+      case CASE, CASE_WITH_ELSE -> {
+        if (!hasConstantComputation(operation)) {
           visitNested(() -> operands.forEach(this::visitValue));
+        }
+      }
       case IN_QUERY -> visitNested(() -> visitValue(operands.getLast()));
       default -> {}
     }
+  }
+
+  /**
+   * Tests for an operator on literals alone, such as {@code 1 / 0}. A generic plan evaluates that
+   * even in a branch that a parameter excludes, whereas a literal condition removes the branch.
+   */
+  private static boolean hasConstantComputation(Expression conditional) {
+    return conditional.containsMatch(
+        expression ->
+            expression instanceof Operation operation
+                && operation.operator() == Operator.OTHER
+                && operation.operands().size() > 1
+                && operation.operands().stream().limit(2).allMatch(Literal.class::isInstance));
   }
 
   private boolean isFollowedByConcatenation(Expression operand) {

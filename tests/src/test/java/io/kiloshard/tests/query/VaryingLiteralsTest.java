@@ -60,6 +60,9 @@ class VaryingLiteralsTest {
         "SELECT count(*) FROM users a FULL JOIN users b ON 5 = #",
         "SELECT id FROM users WHERE id = 1 AND round(id / (# - 20)) = 0",
         "SELECT id FROM users WHERE id = 1 AND to_date('2026-#-01', 'YYYY-MM-DD') > '2026-06-01'",
+        "SELECT id FROM users WHERE id = 1 AND ARRAY['#']::interval day[] > ARRAY[interval '12 days']",
+        "SELECT id FROM users WHERE id = coalesce(#, 1 / 0)",
+        "SELECT id FROM users WHERE id = CASE WHEN abs(#) > 0 THEN 1 ELSE 1 / 0 END",
         "SELECT missing FROM users WHERE lower(name) = lower('name#')",
         "SELECT id FROM users WHERE " + INVALID_WITH_PARAMETERS
       })

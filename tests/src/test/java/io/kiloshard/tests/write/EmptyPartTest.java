@@ -75,16 +75,31 @@ class EmptyPartTest {
     assertThat(queryLong(connection, "SELECT sum(id * use_count) FROM tickets")).isEqualTo(7);
   }
 
-  /** Otherwise a crash of their shards could release the locks unnoticed. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM tickets WHERE id = # AND number < (SELECT use_count FROM tickets WHERE id = # FOR UPDATE)",
+        "SELECT FROM tickets WHERE id = # OFFSET 1 FOR UPDATE"
+      })
+  void partsWhoseQueriesHaveLockedRowsArePrepared(String sql) throws SQLException {
+    assertPartsArePrepared(sql);
+  }
+
   @Test
-  void partsWhoseSubqueriesHaveLockedRowsArePrepared() throws SQLException {
+  void partsWhoseTriggersHaveSkippedLockedRowsArePrepared() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TRIGGER skip_update BEFORE UPDATE ON tickets FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()");
+
+    assertPartsArePrepared("UPDATE tickets SET use_count = use_count WHERE id = #");
+  }
+
+  /** Otherwise a crash of their shards could release the locks unnoticed. */
+  private void assertPartsArePrepared(String sql) throws SQLException {
     long earlierMarkSum = sumDecisionMarks();
     executeSql(connection, "BEGIN");
     for (int id = 1; id <= 10; id++) {
-      executeSql(
-          connection,
-          "DELETE FROM tickets WHERE id = %1$d AND number < (SELECT use_count FROM tickets WHERE id = %1$d FOR UPDATE)"
-              .formatted(id));
+      executeSql(connection, sql.replace("#", Integer.toString(id)));
     }
 
     executeSql(connection, "COMMIT");
