@@ -35,7 +35,7 @@ After a restart, the decoder drops what the log has by timestamp, not by LSN. It
 A promoted standby has the log, but must decode the last moments itself, and no SQL creates a slot at a past position. PostgreSQL 16 and later create a slot on the standby. Version 15 loads one only at its start, so the launcher copies the
 primary's file, and the first slot restarts each standby. A permanent slot would avoid that restart, but makes every cluster decode.
 
-The copy includes `pg_logical/snapshots`. By `snapbuild.c`, a slot without the snapshot at its restart position builds a new one and skips the commits until then, without an error.
+The copy includes the WAL segments that precede a new standby's base backup, and `pg_logical/snapshots`. By `snapbuild.c`, a slot without the snapshot at its restart position builds a new one and skips the commits until then, without an error.
 
 `hot_standby_feedback` is the documented way to protect a standby's slot. It also reports the standby's `xmin` only every 10 s, which would delay the pruning of hot rows. The primary's slot follows the standbys' by one round instead.
 

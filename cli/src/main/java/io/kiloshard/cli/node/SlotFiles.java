@@ -1,5 +1,7 @@
 package io.kiloshard.cli.node;
 
+import io.kiloshard.core.postgres.Queries;
+import java.util.Comparator;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
@@ -41,6 +43,14 @@ record SlotFiles(PostgresInstallation installation, Path dataDirectory) {
         FROM pg_ls_dir('pg_logical/snapshots') name WHERE name ~ '^[0-9A-F]+-[0-9A-F]+[.]snap$'
       """;
 
+  /** A segment's name is its timeline and then its position. */
+  private static final String SELECT_SEGMENTS =
+      """
+      SELECT name FROM pg_ls_waldir()
+       WHERE name ~ '^[0-9A-F]{24}$' AND right(name, 16) < ? COLLATE "C"
+         AND right(name, 16) >= right(pg_walfile_name(?::pg_lsn), 16) COLLATE "C"
+      """;
+
   /** The physical slots of a term as primary would retain WAL forever. */
   void deleteOtherSlots() throws IOException {
     Path slotDirectory = dataDirectory.resolve("pg_replslot");
@@ -74,6 +84,7 @@ record SlotFiles(PostgresInstallation installation, Path dataDirectory) {
         if (!current.next() || restartLsn == null || !restartLsn.equals(current.getString(3))) {
           throw new IOException("the slot has advanced during the copy");
         }
+        copyEarlierWal(connection, restartLsn);
         writeSlot(name, state);
       }
     } catch (SQLException | IOException e) {
@@ -87,6 +98,30 @@ record SlotFiles(PostgresInstallation installation, Path dataDirectory) {
         installation.writePrivateFile(
             dataDirectory.resolve("pg_logical/snapshots").resolve(files.getString(1)),
             files.getBytes(2));
+      }
+    }
+  }
+
+  /** A base backup begins after the slot's restart position. */
+  private void copyEarlierWal(Connection connection, String restartLsn)
+      throws SQLException, IOException {
+    Path walDirectory = dataDirectory.resolve("pg_wal");
+    String firstPosition;
+    try (Stream<Path> files = Files.list(walDirectory)) {
+      firstPosition =
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(name -> name.matches("[0-9A-F]{24}"))
+              .map(name -> name.substring(8))
+              .min(Comparator.naturalOrder())
+              .orElse("");
+    }
+    for (String name : Queries.queryColumn(connection, String.class, SELECT_SEGMENTS, firstPosition, restartLsn)) {
+      try (PreparedStatement query = connection.prepareStatement("SELECT pg_read_binary_file('pg_wal/' || ?)")) {
+        query.setString(1, name);
+        ResultSet file = query.executeQuery();
+        file.next();
+        installation.writePrivateFile(walDirectory.resolve(name), file.getBytes(1));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.stream;
 
+import io.kiloshard.core.file.DurableFiles;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,11 +30,23 @@ class StreamFailoverTest {
       waitForStandby(cluster, FIRST, SECOND);
       cluster.runCommand("shard", "switchover", "shard-0");
       ledger.waitForCommits();
+
+      // The base backup of the rebuilt node lacks the WAL at the slot's position.
+      cluster.crashNode(SECOND);
+      DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(SECOND));
+      try (Connection primary = cluster.openShardConnection(FIRST)) {
+        Sql.executeSql(primary, "SELECT pg_switch_wal()", "CHECKPOINT");
+      }
+      cluster.startNode(SECOND);
+      waitUntil("the node is rebuilt", () -> cluster.readLog(SECOND).contains("Repaired " + SECOND));
+      waitForStandby(cluster, SECOND, FIRST);
+      cluster.runCommand("shard", "switchover", "shard-0");
+      ledger.waitForCommits();
       ledger.close();
       follower.checkFinalState();
 
-      waitForStandby(cluster, SECOND, FIRST);
-      try (Connection standby = cluster.openShardConnection(SECOND)) {
+      waitForStandby(cluster, FIRST, SECOND);
+      try (Connection standby = cluster.openShardConnection(FIRST)) {
         waitUntil(
             "the standby's slot is dropped",
             () ->
@@ -42,7 +55,7 @@ class StreamFailoverTest {
                         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
                     .equals("success"));
       }
-      cluster.crashNode(FIRST);
+      cluster.crashNode(SECOND);
       follower.startFollowing();
       waitUntil("the slot fails", () -> follower.getFailure() != null);
       assertThat(follower.getFailure()).hasMessageContaining("slot was lost in a failover");
