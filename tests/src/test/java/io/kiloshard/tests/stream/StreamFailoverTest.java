@@ -33,12 +33,12 @@ class StreamFailoverTest {
 
       // The base backup of the rebuilt node lacks the WAL at the slot's position.
       cluster.crashNode(SECOND);
+      waitUntil("the standby is released", () -> cluster.getStatus().at("/shards/0/degraded").asBoolean());
       DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(SECOND));
       try (Connection primary = cluster.openShardConnection(FIRST)) {
         Sql.executeSql(primary, "SELECT pg_switch_wal()", "CHECKPOINT");
       }
       cluster.startNode(SECOND);
-      waitUntil("the node is rebuilt", () -> cluster.readLog(SECOND).contains("Repaired " + SECOND));
       waitForStandby(cluster, SECOND, FIRST);
       cluster.runCommand("shard", "switchover", "shard-0");
       ledger.waitForCommits();
