@@ -46,4 +46,6 @@ opposite orders on two shards, made each part's insert wait for the other's dele
 
 A row of 38 MB stalled the stream, because the JSON of control calls limits a string to 20 MB. A large row now spans several chunks, which also bounds each call and each stored value.
 
+Without the copy of the earlier WAL, the failover test did not get an error but a stream that waited forever: the promoted node had the slot, and each decoding session failed. A missing segment or catalog row now ends the log, and so fails its readers.
+
 Debezium closes its connection and starts again within milliseconds. It found the slot still leased, and waited 10 s. A start, an advance and a drop now wait up to a second for the release.

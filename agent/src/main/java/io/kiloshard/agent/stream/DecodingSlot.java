@@ -1,5 +1,7 @@
 package io.kiloshard.agent.stream;
 
+import org.postgresql.util.PSQLException;
+import io.kiloshard.core.error.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.agent.ownership.Ownership;
@@ -41,6 +43,15 @@ final class DecodingSlot implements AutoCloseable {
    */
   record Origin(long lsn, Context context, boolean isNewShard) {}
 
+  /** No later session could decode the slot either. */
+  static final class BrokenSlotException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    BrokenSlotException(SQLException cause) {
+      super("its PostgreSQL slot cannot be decoded: " + cause.getMessage(), cause);
+    }
+  }
+
   private final Connection connection;
   private final CopyDual stream;
 
@@ -60,7 +71,7 @@ final class DecodingSlot implements AutoCloseable {
       confirmPosition(0);
     } catch (SQLException e) {
       connection.close();
-      throw e;
+      throw classifyFailure(e);
     }
   }
 
@@ -92,6 +103,18 @@ final class DecodingSlot implements AutoCloseable {
           new Context(state.getString(1), parseOwnedBuckets(state.getString(2)), Set.of()),
           state.getBoolean(3));
     }
+  }
+
+  /** Tests whether the server lacks the slot's WAL or catalog rows, or has other WAL there. */
+  static boolean indicatesBrokenSlot(SQLException error) {
+    return String.valueOf(error.getSQLState()).matches("58P01|XX...")
+        || error instanceof PSQLException driverError
+            && driverError.getServerErrorMessage() != null
+            && SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.equals(error.getSQLState());
+  }
+
+  private static SQLException classifyFailure(SQLException error) {
+    return indicatesBrokenSlot(error) ? new BrokenSlotException(error) : error;
   }
 
   static BucketSet parseOwnedBuckets(String ownershipDocument) {
@@ -129,7 +152,12 @@ final class DecodingSlot implements AutoCloseable {
   /** Blocks until the next {@code pgoutput} message. */
   ByteBuf readMessage() throws SQLException {
     while (true) {
-      byte[] data = stream.readFromCopy();
+      byte[] data;
+      try {
+        data = stream.readFromCopy();
+      } catch (SQLException e) {
+        throw classifyFailure(e);
+      }
       if (data == null) {
         throw new SQLException("PostgreSQL has ended the decoding session");
       }

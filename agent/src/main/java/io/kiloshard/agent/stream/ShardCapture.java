@@ -129,7 +129,7 @@ final class ShardCapture implements LogWriter.Listener {
 
   private void runCapture() {
     String lastFailure = "";
-    String violation = null;
+    String fatalFailure = null;
     try {
       while (runtime.isOpen()) {
         try (Connection connection = runtime.openConnection()) {
@@ -137,8 +137,8 @@ final class ShardCapture implements LogWriter.Listener {
           var store = new ChangeLogStore(connection);
           long seenRequestCount = getRequestCount();
           if (slots.mayHaveUsableSlot()) {
-            OwnLog log = openLog(store, violation);
-            violation = null;
+            OwnLog log = openLog(store, fatalFailure);
+            fatalFailure = null;
             writeLog(store, log);
           } else {
             store.deleteLogs();
@@ -150,7 +150,7 @@ final class ShardCapture implements LogWriter.Listener {
             }
           }
         } catch (SQLException | RuntimeException e) {
-          violation = e instanceof OrderViolationException ? e.getMessage() : violation;
+          fatalFailure = e instanceof OrderViolationException || e instanceof DecodingSlot.BrokenSlotException ? e.getMessage() : fatalFailure;
           if (runtime.isOpen() && !lastFailure.equals(e.toString())) {
             LOG.warn("Cannot log the changes of {}: {}", runtime.getInfo().name(), e.toString());
           }
@@ -164,10 +164,10 @@ final class ShardCapture implements LogWriter.Listener {
   }
 
   /** A log that cannot continue is replaced by one with a later start, which fails its readers. */
-  private OwnLog openLog(ChangeLogStore store, @Nullable String violation) throws SQLException {
+  private OwnLog openLog(ChangeLogStore store, @Nullable String fatalFailure) throws SQLException {
     OwnLog log = store.readOwnLog(runtime.getShardId());
     if (log != null
-        && violation == null
+        && fatalFailure == null
         && DecodingSlot.canResume(store.connection(), log.slotName(), log.checkpoint().lsn())) {
       return log;
     }
@@ -178,8 +178,8 @@ final class ShardCapture implements LogWriter.Listener {
     long start = origin.isNewShard() ? 0 : observeTimestamp(0);
     var created = new OwnLog(slotName, new Checkpoint(start, origin.lsn(), origin.context()));
     String cause =
-        violation != null
-            ? violation
+        fatalFailure != null
+            ? fatalFailure
             : log != null
                 ? "its PostgreSQL slot was lost in a failover, or fell behind max_slot_wal_keep_size"
                 : "it has had no log before, or has lost data";

@@ -172,8 +172,7 @@ final class StandbySlots implements AutoCloseable {
           slotName);
       return true;
     } catch (SQLException e) {
-      // The standby lacks the WAL from the slot's restart position, or has other WAL there.
-      if (String.valueOf(e.getSQLState()).matches("58P01|55000|XX...")) {
+      if (DecodingSlot.indicatesBrokenSlot(e)) {
         return false;
       }
       throw e;
