@@ -43,4 +43,4 @@ It compares every row with the version that the WAL's timestamps give, and ends 
 | Refused: below the horizon | 41 |
 | Refused: no snapshot | 1 |
 
-Not tested on a real server: an ID wraparound (only the file's text is), reads on PostgreSQL 17 or with the newer layout, a failover under such reads, and CREATE INDEX CONCURRENTLY beside them. The cost is not measured yet.
+[REPEATABLE READ at a timestamp](repeatable-read-at-a-timestamp.md) has the tests of an ID wraparound and of CREATE INDEX CONCURRENTLY, and the cost for a hot row. Reads with the newer layout are not tested on a real server.

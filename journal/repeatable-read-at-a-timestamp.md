@@ -52,12 +52,46 @@ Not built:
 
 ## Measurements
 
-MEASUREMENTS
+One host with 32 CPUs, three alternating runs of c59aa665 (cuts) and 24b69850, which has other changes too. Each cell has the three runs in order.
+
+`benchmarks/slow-machine --rate 20000 slow-200+repeatable-read`, without merchant pages, on 16 CPUs. No transaction failed, and no answer was wrong.
+
+| | Cuts | Timestamps |
+|---|---|---|
+| Healthy shards' writes, p99 in the fault ÷ baseline | 5.1, 8.9, 10.1 | 1.2, 0.9, 0.8 |
+| The same for point reads | 1.8, 2.1, 2.7 | 1.3, 1.1, 1.5 |
+| Cuts a second | 5.1, 4.0, 4.8 | 0, 0, 0 |
+| Mean latency of the transactions, of which a quarter use the slow shard, ms | 140, 126, 104 | 72, 62, 44 |
+
+`benchmarks/snapshot-costs` with runs of 3 s, in transactions a second. It used the other 16 CPUs while that cluster was loading, so the disk was shared.
+
+| | Cuts | Timestamps |
+|---|---|---|
+| Two point reads, 32 clients | 2,880, 3,387, 3,955 | 5,656, 6,500, 7,007 |
+| The same, 1 client | 214, 236, 353 | 539, 452, 428 |
+| A read and an update of one key, 32 clients | 3,843, 4,155, 4,591 | **2,977, 3,340, 3,935** |
+| The same, 1 client | 278, 288, 159 | 190, 191, 204 |
+| 16 clients update one row | 6,401, 5,582, 7,430 | 6,859, 6,880, 6,707 |
+| The same beside 20 scatter reads a second | 6,368, 5,635, 6,731 | **4,900, 4,866, 4,846** |
+| The same beside 20 REPEATABLE READ transactions a second | 5,659, 6,356, 7,053 | **3,794, 4,526, 4,704** |
+
+The bold rows are losses. A transaction on one key now pays for a snapshot, which the deleted rule had spared it. A row that is updated as fast as possible loses 29% while a holder is open, and a third or more under a lease,
+because its old versions cannot be pruned.
+
+Two changes were measured by themselves only on an overloaded host, with one run each:
+
+| Change | Before | After |
+|---|--:|--:|
+| Timestamps without a commit between them share one file: two point reads, 32 clients (cuts had 8,400) | 3,400 | 13,300 |
+| A hot key shortens the history from 250 ms to as little as 20 ms: the hot row's rate beside scatter reads ÷ its rate alone | 0.81, 0.60 | 0.79 |
+
+The second shows no gain beyond that noise, and needs a measurement on a quiet host. The tables above include it (7753f5c5). It can also make a long statement of several rounds run twice, since its retention comes after 100 ms.
 
 ## Tests
 
-- `RepeatableReadTest` uses pools of 20 connections, and one shard's transaction IDs wrap around under open snapshots. It ends with `amcheck`. VERSIONS
+- `RepeatableReadTest` uses pools of 20 connections, and one shard's transaction IDs wrap around under open snapshots. It ends with `amcheck`. It passes on PostgreSQL 15.18, 16.14, 17.10 and 18.6.
 - It found that [a SERIALIZABLE transaction missed rows](bugs/serializable-import-beside-index-build.md) beside CREATE INDEX CONCURRENTLY. Cuts and constructed snapshots did not.
-- The cluster simulation pauses read-only transactions for up to 2 s, and its files hold 24 IDs. MUTATIONS
+- The cluster simulation pauses read-only transactions for up to 2 s, and its files hold 24 IDs. It fails in seed 4 if every saved base counts as complete, and in seed 22 if files are shared across an undecided part.
+  Its 80 seeds miss the removal of two rules about late parts, which `LatePartTest` therefore checks. No test removes the wait for the timestamp to pass.
 - `bin/verify` on four shards, with kills, stops, pauses, clock faults, partitions, moves and resizing, checked 578,480 operations under 36 faults with no violation.
   Of its REPEATABLE READ transactions, 385 succeeded and 19 got `40001`. It now leaves some of them idle for up to 2 s.
