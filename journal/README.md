@@ -44,6 +44,7 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [sql-parser](sql-parser.md) | An own parser, for exact spans and bounded cost |
 | [distributed-planner](distributed-planner.md) | Shards evaluate every expression; the proxy only routes and merges |
+| [timestamps-on-many-machines](timestamps-on-many-machines.md) | On eight database machines, reads keep their timestamps and few replies wait; the slowest VM sets the rate |
 | [batch-jobs](batch-jobs.md) | CREATE TABLE AS, temporary tables and materialized views are sequences of ordinary statements on ordinary tables |
 | [exchange](exchange.md) | Agents spill partitioned rows and pull them from each other; PostgreSQL reads them as arrays, one bounded task at a time |
 | [plan-tree](plan-tree.md) | One tree of operators; a page is read before its join, and a write locks only the shards with matching rows |
