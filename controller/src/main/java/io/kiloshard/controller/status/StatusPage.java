@@ -8,6 +8,7 @@ import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.stream.SlotStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -16,6 +17,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The read-only status page, its JSON sources and the controller's gauges. */
 public final class StatusPage {
@@ -37,9 +40,26 @@ public final class StatusPage {
     Gauge.builder(
             "kiloshard.moves.pending.buckets", () -> state.getCachedPlan().targetsByBucket().size())
         .register(server.getRegistry());
+    Gauge.builder(
+            "kiloshard.slot.max.lag.seconds",
+            () ->
+                streamSlots(state)
+                    .filter(slot -> slot.lossReason() == null)
+                    .mapToDouble(slot -> Objects.requireNonNullElse(slot.lagMicros(), 0L) / 1e6)
+                    .max()
+                    .orElse(0))
+        .register(server.getRegistry());
+    Gauge.builder(
+            "kiloshard.slots.lost",
+            () -> streamSlots(state).filter(slot -> slot.lossReason() != null).count())
+        .register(server.getRegistry());
     MultiGauge slowMachines =
         MultiGauge.builder("kiloshard.slow.machine").register(server.getRegistry());
     state.watchSlowMachines(machines -> slowMachines.register(createRows(machines)));
+  }
+
+  private static Stream<SlotStatus> streamSlots(ClusterState state) {
+    return state.getCachedSlots().describeSlots(System.currentTimeMillis()).stream();
   }
 
   private static List<MultiGauge.Row<?>> createRows(SlowMachines machines) {

@@ -9,6 +9,7 @@ import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.UserTypeNames;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
+import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import java.util.Arrays;
 import java.util.Collections;
@@ -240,6 +241,14 @@ final class ParameterTypeResolver {
 
   /** Only the first plan resolves the declared OIDs, which change when the home bucket moves. */
   CompletableFuture<PreparedQuery> planFirstQuery(Session session, String sql) {
+    LiteralTemplate template = text.template();
+    PreparedQuery bound =
+        template != null && declaredTypes.length == 0 && sql.equals(text.sql())
+            ? session.getServices().queryEngine().bindCachedTemplate(session, template)
+            : null;
+    if (bound != null) {
+      return completedFuture(bound);
+    }
     if (!declaresOids()) {
       return planQuery(session, sql, declaredTypes);
     }
