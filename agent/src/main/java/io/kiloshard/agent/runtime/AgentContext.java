@@ -5,6 +5,7 @@ import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
@@ -59,6 +60,7 @@ public final class AgentContext {
   private final Map<Integer, ShardRuntime> activeShards = new ConcurrentHashMap<>();
   private final List<Runnable> routingListeners = new ArrayList<>();
   private volatile RoutingTable routingTable;
+  private volatile SlowMachines slowMachines = SlowMachines.NONE;
   private volatile RefusalHook refusalHook = (_, _) -> {};
 
   public AgentContext(
@@ -134,6 +136,14 @@ public final class AgentContext {
   /** Returns the disk space for rows that PostgreSQL has sent, and no proxy has fetched yet. */
   public SpoolFile.Storage getSpoolStorage() {
     return spoolStorage;
+  }
+
+  public void updateSlowMachines(SlowMachines machines) {
+    slowMachines = machines;
+  }
+
+  public SlowMachines getSlowMachines() {
+    return slowMachines;
   }
 
   public MeterRegistry getMeterRegistry() {
