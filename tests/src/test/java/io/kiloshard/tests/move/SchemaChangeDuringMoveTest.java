@@ -714,6 +714,13 @@ class SchemaChangeDuringMoveTest {
     String insert = "INSERT INTO users AS t VALUES (" + targetKey + ", 'reused', 2)";
     List<String> outcomes = new ArrayList<>();
     try (Connection last = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
+      Polling.waitUntil(
+          "no retained snapshot keeps VACUUM from freeing the deleted rows",
+          () ->
+              Sql.queryLong(
+                      last,
+                      "SELECT count(backend_xmin) FROM pg_stat_activity WHERE pid <> pg_backend_pid()")
+                  == 0);
       moveUntilImportOf("a.first");
       // The copy gets a freed tuple ID, so that the index finds it before the holder.
       Sql.executeSql(
