@@ -23,11 +23,13 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
 | [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-costs](commit-costs.md) | Each step of a transaction with its cost. Footprints move into names, empty parts leave the commit, and both protocols stay |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
 | [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads held commits instead of importing snapshots, until they read at a timestamp |
 | [id-scheme](id-scheme.md) | Leased segments of time; the clock is only a hint |
 | [failover](failover.md) | Stock streaming replication, with commits waiting for all promotable standbys |
+| [slow-primary](slow-primary.md) | Probes that load does not explain find a slow machine, and a drain returns its backlog to the proxies |
 | [backups-at-full-size](backups-at-full-size.md) | Agents archive, restores fetch on demand, and the archive stores its schedule |
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
 | [standby-rebuild](standby-rebuild.md) | The launcher spools WAL on the standby, and replays it offline until the slot suffices |
@@ -51,6 +53,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [plan-tree](plan-tree.md) | One tree of operators; a page is read before its join, and a write locks only the shards with matching rows |
 | [global-unique-keys](global-unique-keys.md) | A claim commits before its row, and a rival revokes its token |
 | [plan-cache](plan-cache.md) | Inlined literals become parameters of a shared plan |
+| [literal-patterns](literal-patterns.md) | Literal SQL is compared with a parsed text, and nested literals become parameters once they vary |
 | [offset-paging](offset-paging.md) | A rank search whose last round proves itself |
 | [schema-changes](schema-changes.md) | Run the DDL, read the resulting schema, and roll back if it breaks a rule |
 | [client-sessions](client-sessions.md) | The proxy holds session state, so backends are shared |
@@ -91,6 +94,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [second-release-performance](second-release-performance.md) | The figures of 593509b0 on one host, with peers, scores and all variants |
 | [combined-reads](combined-reads.md) | A batch's executions of one query run as one statement |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
+| [bulk-load](bulk-load.md) | Claims and entries are built through an exchange, and the benchmark computes a key's orders instead of indexing them |
 | [batch-pacing](batch-pacing.md) | How long a statement may wait for a larger batch |
 | [multi-round-pacing](multi-round-pacing.md) | A statement of several rounds waits less for each batch. A hint of idle sessions gained nothing |
 | [batch-limit](batch-limit.md) | Small pools are not paced. Limiting concurrent batches starved the proxies |
@@ -108,11 +112,14 @@ time. The [manual](../README.md#manual) describes today's.
 | [merchant-pages](merchant-pages.md) | Scatter, cache and global index compared |
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
-| [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses |
+| [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses, and a very slow one hands its listings over |
+| [slow-shard-share](slow-shard-share.md) | A shard that stays slow gets half of a client's pool, and a short queue |
+| [admission-pipeline](admission-pipeline.md) | One list of stages, one wait reason at a time, and the client's deadline |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |
 | [shard-planning](shard-planning.md) | Batches plan with the costs of cached pages |
 | [cold-caches](cold-caches.md) | Fixed costs are higher in a real run than in a loop |
 | [cpu-affinity](cpu-affinity.md) | Busy event loops get a CPU of their own |
+| [statement-cost](statement-cost.md) | The floor that PgBouncer sets, spare proxy loops, polling in agents, and what limits the standard tools |
 | [one-client-latency](one-client-latency.md) | A loop polls while one client is active |
 | [tail-latency](tail-latency.md) | Garbage collection and other causes of the p99 |
 | [proxy-footprint](proxy-footprint.md) | A proxy within 150 MB |

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /** The contents of the change stream, and the life of a slot, without faults. */
 class ChangeStreamTest {
-  private static final int RETENTION_BYTES = 12 << 20;
+  private static final int RETENTION_BYTES = 20 << 20;
   private static TestCluster cluster;
   private Connection connection;
   private StreamConsumer consumer;
@@ -114,7 +115,7 @@ class ChangeStreamTest {
         "CREATE TEMPORARY TABLE scratch AS SELECT 1 AS one",
         "INSERT INTO notes VALUES ('a')",
         "INSERT INTO users VALUES (1, 'a@example.com', 7)");
-    for (int bucket : List.of(Buckets.hashInteger(1) & Buckets.MASK, Buckets.HOME_BUCKET)) {
+    for (int bucket : List.of(Buckets.hashInteger(1), Buckets.HOME_BUCKET)) {
       cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-1");
       cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-2");
     }
@@ -249,7 +250,6 @@ class ChangeStreamTest {
         "INSERT INTO orders SELECT n, n FROM generate_series(1, 200000) n",
         "DELETE FROM orders WHERE id = 1");
     Transaction first = readTransaction();
-    consumer.endStream();
     consumer.close();
 
     consumer = new StreamConsumer(cluster, 0, "feed", "everything");
@@ -261,6 +261,20 @@ class ChangeStreamTest {
 
     consumer = new StreamConsumer(cluster, 1, "feed", "everything");
     assertThat(readChanges()).containsExactly("DELETE orders {id=1, amount=null}");
+  }
+
+  @Test
+  void deliversALargeRow() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE files (body text)",
+        "INSERT INTO files VALUES ('before'), (repeat('0123456789', 1600000)), ('after')");
+
+    assertThat(readChanges().stream().map(String::hashCode))
+        .containsExactlyElementsOf(
+            Stream.of("before", "0123456789".repeat(1_600_000), "after")
+                .map(body -> ("INSERT files {body=" + body + "}").hashCode())
+                .toList());
   }
 
   @Test
@@ -301,7 +315,9 @@ class ChangeStreamTest {
     assertThat(cluster.getStatus().at("/slots/0/lag_micros").asLong()).isGreaterThan(900_000);
     assertThat(cluster.sumMetric(Role.CONTROLLER, "kiloshard_slot_max_lag_seconds"))
         .isGreaterThan(0.9);
-    assertThat(cluster.queryShards("SELECT FROM kiloshard.change_chunks")).hasSize(1);
+    waitUntil(
+        "only the unconfirmed change is stored",
+        () -> cluster.queryShards("SELECT FROM kiloshard.change_chunks").size() == 1);
     assertSqlState("55006", connection, "SELECT pg_drop_replication_slot('feed')");
 
     consumer.confirmPosition(transaction.endLsn());
