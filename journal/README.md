@@ -23,6 +23,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
 | [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-costs](commit-costs.md) | Each step of a transaction with its cost. Footprints move into names, empty parts leave the commit, and both protocols stay |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
 | [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads held commits instead of importing snapshots, until they read at a timestamp |
@@ -46,11 +47,13 @@ time. The [manual](../README.md#manual) describes today's.
 |---|---|
 | [sql-parser](sql-parser.md) | An own parser, for exact spans and bounded cost |
 | [distributed-planner](distributed-planner.md) | Shards evaluate every expression; the proxy only routes and merges |
+| [timestamps-on-many-machines](timestamps-on-many-machines.md) | On eight database machines, reads keep their timestamps and few replies wait; the slowest VM sets the rate |
 | [batch-jobs](batch-jobs.md) | CREATE TABLE AS, temporary tables and materialized views are sequences of ordinary statements on ordinary tables |
 | [exchange](exchange.md) | Agents spill partitioned rows and pull them from each other; PostgreSQL reads them as arrays, one bounded task at a time |
 | [plan-tree](plan-tree.md) | One tree of operators; a page is read before its join, and a write locks only the shards with matching rows |
 | [global-unique-keys](global-unique-keys.md) | A claim commits before its row, and a rival revokes its token |
 | [plan-cache](plan-cache.md) | Inlined literals become parameters of a shared plan |
+| [literal-patterns](literal-patterns.md) | Literal SQL is compared with a parsed text, and nested literals become parameters once they vary |
 | [offset-paging](offset-paging.md) | A rank search whose last round proves itself |
 | [schema-changes](schema-changes.md) | Run the DDL, read the resulting schema, and roll back if it breaks a rule |
 | [client-sessions](client-sessions.md) | The proxy holds session state, so backends are shared |
@@ -91,6 +94,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [second-release-performance](second-release-performance.md) | The figures of 593509b0 on one host, with peers, scores and all variants |
 | [combined-reads](combined-reads.md) | A batch's executions of one query run as one statement |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
+| [bulk-load](bulk-load.md) | Claims and entries are built through an exchange, and the benchmark computes a key's orders instead of indexing them |
 | [batch-pacing](batch-pacing.md) | How long a statement may wait for a larger batch |
 | [multi-round-pacing](multi-round-pacing.md) | A statement of several rounds waits less for each batch. A hint of idle sessions gained nothing |
 | [batch-limit](batch-limit.md) | Small pools are not paced. Limiting concurrent batches starved the proxies |
@@ -115,6 +119,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [shard-planning](shard-planning.md) | Batches plan with the costs of cached pages |
 | [cold-caches](cold-caches.md) | Fixed costs are higher in a real run than in a loop |
 | [cpu-affinity](cpu-affinity.md) | Busy event loops get a CPU of their own |
+| [statement-cost](statement-cost.md) | The floor that PgBouncer sets, spare proxy loops, polling in agents, and what limits the standard tools |
 | [one-client-latency](one-client-latency.md) | A loop polls while one client is active |
 | [tail-latency](tail-latency.md) | Garbage collection and other causes of the p99 |
 | [proxy-footprint](proxy-footprint.md) | A proxy within 150 MB |
