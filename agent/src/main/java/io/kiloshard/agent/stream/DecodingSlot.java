@@ -1,12 +1,11 @@
 package io.kiloshard.agent.stream;
 
-import org.postgresql.util.PSQLException;
-import io.kiloshard.core.error.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.replication.Replication;
@@ -25,6 +24,7 @@ import java.util.Set;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.util.PSQLException;
 
 /**
  * A decoding session of the PostgreSQL slot that feeds a shard's change log. It does not use the

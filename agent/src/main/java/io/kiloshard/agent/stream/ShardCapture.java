@@ -150,7 +150,10 @@ final class ShardCapture implements LogWriter.Listener {
             }
           }
         } catch (SQLException | RuntimeException e) {
-          fatalFailure = e instanceof OrderViolationException || e instanceof DecodingSlot.BrokenSlotException ? e.getMessage() : fatalFailure;
+          fatalFailure =
+              e instanceof OrderViolationException || e instanceof DecodingSlot.BrokenSlotException
+                  ? e.getMessage()
+                  : fatalFailure;
           if (runtime.isOpen() && !lastFailure.equals(e.toString())) {
             LOG.warn("Cannot log the changes of {}: {}", runtime.getInfo().name(), e.toString());
           }

@@ -1,10 +1,9 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.core.postgres.Queries;
-import java.util.Comparator;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.Address;
@@ -16,6 +15,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,8 +116,10 @@ record SlotFiles(PostgresInstallation installation, Path dataDirectory) {
               .min(Comparator.naturalOrder())
               .orElse("");
     }
-    for (String name : Queries.queryColumn(connection, String.class, SELECT_SEGMENTS, firstPosition, restartLsn)) {
-      try (PreparedStatement query = connection.prepareStatement("SELECT pg_read_binary_file('pg_wal/' || ?)")) {
+    for (String name :
+        Queries.queryColumn(connection, String.class, SELECT_SEGMENTS, firstPosition, restartLsn)) {
+      try (PreparedStatement query =
+          connection.prepareStatement("SELECT pg_read_binary_file('pg_wal/' || ?)")) {
         query.setString(1, name);
         ResultSet file = query.executeQuery();
         file.next();

@@ -1,9 +1,9 @@
 package io.kiloshard.tests.stream;
 
-import io.kiloshard.core.file.DurableFiles;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -33,7 +33,9 @@ class StreamFailoverTest {
 
       // The base backup of the rebuilt node lacks the WAL at the slot's position.
       cluster.crashNode(SECOND);
-      waitUntil("the standby is released", () -> cluster.getStatus().at("/shards/0/degraded").asBoolean());
+      waitUntil(
+          "the standby is released",
+          () -> cluster.getStatus().at("/shards/0/degraded").asBoolean());
       DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(SECOND));
       try (Connection primary = cluster.openShardConnection(FIRST)) {
         Sql.executeSql(primary, "SELECT pg_switch_wal()", "CHECKPOINT");
