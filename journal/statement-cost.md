@@ -70,7 +70,12 @@ After a poll that times out, the loop sleeps eight times. Sparse events thus cos
 
 ## What stands in the way
 
-CPU per transaction, before the other commit changes of this release:
+The [manual](../docs/benchmark.md#pgbench-sysbench-and-tpc-c) has the rates. The host's load average rose from 70 to 130 during those rounds, which slowed Kiloshard more than PostgreSQL. Earlier single runs gave
+ratios of 0.22 for tpcb-like and 0.16 for `oltp_read_write`, and TPC-C had 0.54 to 0.66 of the PostgreSQL runs before and after it. A run on an idle host is still missing.
+
+One round of eight traffic shapes on 4 CPUs had a geometric mean of 0.33, against 0.32 at commit c59aa665. Only `in_list` fell by more than a tenth, from 0.33 to 0.22; the cause was not examined.
+
+CPU per transaction, in one run each:
 
 | Workload | PostgreSQL alone + client | Shards | Agent | Proxy | Client | Limit |
 |---|--:|--:|--:|--:|--:|---|
