@@ -51,3 +51,17 @@ That commit also handed the listings over, which [cost more than it gained](slow
 |---|--:|---|---|--:|--:|
 | The pool's share alone | 1,655 | 4,047; 12,911; 17,564 | 553/27 | 97% | 3,189 |
 | With the limit on a standing queue | 52 | 8; 143; 3,408 | 113/27 | 97% | 3,955 |
+
+Commit `084819b5` had three runs in the three-cluster set-up, with the default window of 12 s. Only the third had its CPUs to itself; in the first two they waited for the host for
+over 600 s in all. In the second, one cluster was overloaded before its fault (8,913/4,358) and two gave no result. The one run of the older code was overloaded too, and is no comparison.
+
+| Scenario | Run | Healthy shards, p99 | Writes, p99 | Pages, p99 | Goodput | Rejected, all for the slow shard or pages |
+|---|--:|---|---|---|--:|--:|
+| `slow-200+small-pool`, 9,000 ops/s | 1 | 147/94 | 51/61 | 227/52 | 98% | 2,544 |
+| | 3 | 84/62 | 41/37 | 217/28 | 98% | 2,296 |
+| `tenth-speed`, busiest cache, 6,000 ops/s | 1 | 152/30 | 209/28 | 6,783/23 | 93% | 3,408 |
+| | 3 | 131/31 | 189/25 | 6,619/35 | 91% | 3,863 |
+| `slow-200`, 5 merchants, busiest cache, 9,000 ops/s | 1 | 230/252 | 79/87 | 299/76 | 99% | 0 |
+| | 3 | 182/143 | 68/68 | 258/72 | 100% | 0 |
+
+The baselines are several times those of a warm cluster on more CPUs, which flatters the ratios. At `tenth-speed` the verdict and the two late windows take half of the 12 s.
