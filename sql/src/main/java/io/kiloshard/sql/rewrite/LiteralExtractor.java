@@ -227,7 +227,8 @@ public final class LiteralExtractor {
         }
       }
       case Expression.Cast cast when !cast.hasModifier() -> visitCast(cast);
-      // A cast of ARRAY[...] passes its modifier to the elements, and that of an interval is a unit.
+      // A cast of ARRAY[...] passes its modifier to the elements, and that of an interval is a
+      // unit.
       case Expression.Cast cast
           when !(cast.operand() instanceof Literal)
               && PARAMETER_CAST_TYPES.contains(cast.typeName()) ->
