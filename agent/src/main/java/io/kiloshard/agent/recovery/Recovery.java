@@ -3,6 +3,7 @@ package io.kiloshard.agent.recovery;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.snapshot.RetentionRelay;
 import io.kiloshard.agent.transaction.RuntimeIsolationHost;
 import io.kiloshard.agent.transaction.TransactionTable;
 import io.kiloshard.core.concurrent.PeriodicTask;
@@ -19,6 +20,7 @@ public final class Recovery implements AutoCloseable {
   /** Must be called before the agent activates a shard. */
   public static Recovery install(AgentContext agent) {
     RuntimeIsolationHost.registerControlMethods(agent);
+    RetentionRelay.registerControlMethods(agent);
     TransactionTable.registerControlMethods(agent);
     var cluster = new AgentRecoveryCluster(agent);
     var detector = new DeadlockDetector(agent);

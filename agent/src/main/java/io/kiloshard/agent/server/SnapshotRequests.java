@@ -38,6 +38,7 @@ final class SnapshotRequests {
     shard.metrics().addGauge("constructs.snapshots", () -> constructed.isAvailable() ? 1 : 0);
     leases = new HistoryLeases(runtime, constructed);
     retained = new RetainedSnapshots(runtime, isolation, constructed, shard.metrics());
+    runtime.putService(RetainedSnapshots.class, retained);
     timestampReads = new TimestampReads(shard, constructed, retained);
   }
 

@@ -41,6 +41,7 @@ public final class RetainedSnapshots {
   private final ShardRuntime runtime;
   private final ShardIsolation isolation;
   private final ConstructedSnapshots snapshots;
+  private final RetentionRelay relay;
   private final Counter retainedCounter;
   private final Counter refusedCounter;
   private final Map<Long, Entry> entriesByTimestamp = new HashMap<>();
@@ -61,12 +62,16 @@ public final class RetainedSnapshots {
     this.runtime = runtime;
     this.isolation = isolation;
     this.snapshots = snapshots;
+    relay = new RetentionRelay(runtime, isolation.getCuts());
     retainedCounter = metrics.createCounter("snapshot.retentions", "outcome", "retained");
     refusedCounter = metrics.createCounter("snapshot.retentions", "outcome", "refused");
   }
 
   /** The future never fails. */
   public CompletableFuture<ShardReply> retainSnapshot(RetainSnapshot request, Object origin) {
+    if (relay.confirmSnapshot(request.cutId())) {
+      return CompletableFuture.completedFuture(createReply(request.timestamp()));
+    }
     isolation.releaseCut(request.cutId());
     Cut cut = isolation.getCuts().createRetention(request, origin);
     if (request.timestamp() != RetainSnapshot.NOW) {
@@ -74,10 +79,20 @@ public final class RetainedSnapshots {
     }
     var timestamp = new CompletableFuture<Long>();
     CompletableFuture<ShardReply> reply =
-        timestamp.thenCompose(chosen -> attachEntry(cut, chosen, /* needsFile= */ true));
+        timestamp.thenCompose(chosen -> {
+relay.addSnapshot(request.cutId(), chosen);
+return attachEntry(cut, chosen, /* needsFile= */ true);});
     timestampWaiters.add(timestamp);
     chooseTimestamp();
     return reply;
+  }
+
+  /** Lets a request for {@code timestamp} succeed for {@code durationMillis}. */
+  void retainTemporarily(long timestamp, long durationMillis) {
+    if (runtime.isOpen()) {
+      var lease = new Lease(getEntry(timestamp));
+      runtime.getEventLoop().schedule(lease::release, durationMillis, TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Returns a further lease of the snapshot at {@code timestamp}, if one is complete. */
@@ -179,8 +194,12 @@ public final class RetainedSnapshots {
               }
               retainedCounter.increment();
               cut.adoptSnapshot(snapshot.get().getName(), entry.unresolvedWrites);
-              return Completed.ofCommand("", 0).withTimestamp(timestamp);
+              return createReply(timestamp);
             });
+  }
+
+  private static ShardReply createReply(long timestamp) {
+    return Completed.ofCommand("", 0).withTimestamp(timestamp);
   }
 
   private final class Entry {

@@ -91,7 +91,8 @@ public final class SnapshotRetention {
               if (reply instanceof ShardReply.Completed completed
                   && ageNanos <= MAX_TIMESTAMP_AGE_NANOS) {
                 retention.timestamp = completed.timestamp();
-                retention.scheduleRound(DELAY_MILLIS - TimeUnit.NANOSECONDS.toMillis(ageNanos), 1);
+                retention.scheduleRound(DELAY_MILLIS - TimeUnit.NANOSECONDS.toMillis(ageNanos), 1)
+                  .thenRun(() -> retention.confirmRound(shardId));
                 return CompletableFuture.completedFuture(Optional.of(retention));
               }
               retention.release();
@@ -145,8 +146,16 @@ public final class SnapshotRetention {
     }
   }
 
-  private void scheduleRound(long delayMillis, int roundCount) {
-    client
+  /** Tells the shard that has chosen the timestamp that it need not relay it to the others. */
+  private void confirmRound(int firstShardId) {
+    if (!isReleased) {
+      client.sendRequest(new RetainSnapshot(firstShardId, id, timestamp, isForTransaction));
+    }
+  }
+
+  /** Completes when the round's requests have been sent. */
+  private CompletableFuture<Void> scheduleRound(long delayMillis, int roundCount) {
+    return client
         .scheduleDelay(Math.max(0, delayMillis))
         .thenRun(
             () -> {

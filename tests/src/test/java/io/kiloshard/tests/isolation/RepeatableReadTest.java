@@ -10,6 +10,7 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static io.kiloshard.tests.isolation.Bank.formatUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.cli.node.Signals;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.Buckets;
@@ -52,7 +53,7 @@ class RepeatableReadTest {
         TestCluster.builder()
             .withShards(3)
             .withAgents(3)
-            .withProxies(1)
+            .withProxies(2)
             .withSetting(Setting.SHARD_MAX_CONNECTIONS, 20)
             .start();
     cluster.runCommand("down");
@@ -122,6 +123,30 @@ class RepeatableReadTest {
       assertThat(readBalance(reader, 1)).isZero();
       executeSql(reader, formatUpdate("accounts", bank.getKey(2), 1));
       assertSqlState("40001", reader, formatUpdate("accounts", bank.getKey(1), 1));
+    }
+  }
+
+  /** The pause precedes the proxy's requests to the other shards, and outlasts their history. */
+  @Test
+  void keepsItsSnapshotWhileItsProxyIsPaused() throws Exception {
+    List<Long> proxyPids = List.of(cluster.getPid("proxy-0"));
+    try (Connection reader = bank.openConnection(0);
+        Connection writer = bank.openConnection(1)) {
+      beginAtTimestamp(reader);
+      executeSql(reader, "COMMIT", BEGIN);
+      readBalance(reader, 0);
+      Signals.sendSignal("STOP", proxyPids);
+      try {
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+        while (System.nanoTime() - endNanos < 0) {
+          executeSql(writer, formatUpdate("accounts", bank.getKey(1), 1));
+          Thread.sleep(5);
+        }
+      } finally {
+        Signals.sendSignal("CONT", proxyPids);
+      }
+
+      assertThat(readBalance(reader, 1)).isZero();
     }
   }
 

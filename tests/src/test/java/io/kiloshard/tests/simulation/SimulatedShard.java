@@ -11,6 +11,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.CeilingWait;
+import io.kiloshard.agent.snapshot.RetentionRelay;
 import io.kiloshard.agent.transaction.RuntimeIsolationHost;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -70,6 +71,7 @@ final class SimulatedShard implements DiskWitness {
     agent.addActivationHook(shard -> server.installShard(shard, this));
     agent.addActivationHook(CeilingWait::waitForCeiling);
     RuntimeIsolationHost.registerControlMethods(agent);
+    RetentionRelay.registerControlMethods(agent);
     var recoveryCluster = new AgentRecoveryCluster(agent);
     simulation.hosts.listenersByPort.put(
         agentNode.rpcPort(),
