@@ -112,7 +112,7 @@ public final class RetentionRelay {
         agent
             .getControlClient()
             .callAsync(
-                shard.getPrimaryNode().agentAddress(),
+                agent.getAgentAddress(shard.id()),
                 RETAIN_METHOD,
                 new Request(shard.id(), timestamps),
                 Boolean.class,
