@@ -35,6 +35,23 @@ and filters foreign rows otherwise. Two kinds of commit cannot be hidden, and en
 
 Retained snapshots are keyed by their timestamp, so any proxy can import one by that number.
 
+## A stalled proxy
+
+A proxy that stalled within 100 ms of a snapshot asked the other shards too late. A cut had reached all shards before the first result, so this was a regression.
+Sixteen read-only clients beside six writers, with one of two proxies stopped after every second, in runs of 8 s. Each cell has the transactions with `40001`, and all:
+
+| Stop | Cuts (c59aa665) | Without a relay | With `RetentionRelay` |
+|---|--:|--:|--:|
+| 0.5 s | 0 of 389 | 0 of 391 | RELAY1 |
+| 0.9 s | 0 of 304 | 4 of 373 | RELAY2 |
+| 2 s | 0 of 322 | 3 of 276 | RELAY3 |
+
+| Option | Verdict |
+|---|---|
+| A longer history | Every hot row pays for it, and a longer stall still fails |
+| Shards keep their history while a proxy's heartbeat is overdue | Every event loop would send several messages a second to every shard |
+| **The first shard relays the timestamp after 300 ms, unless the proxy has confirmed its own requests** | Chosen. It costs one more message for a transaction that lasts 100 ms. The others keep a relayed timestamp for 3 s, and the relay repeats each second |
+
 ## The length of the file
 
 A file lists every commit between its timestamp and its base, and PostgreSQL accepts as many as it can run transactions: 222 with the old settings. At 2,000 commits a second that is 110 ms.

@@ -89,7 +89,13 @@ The target is 1.5. The p99 of writes is 20 to 38 ms, far below one stop of 200 m
 | `scatter_update` | 1,334, 1,020 | 639, 467, 373 | 23,400 |
 
 `scatter_update` reads at no timestamp, and the cause of its loss is not known. Half of its cuts, in both commits, were taken for a query and then rejected by the write that came instead. A later commit omits those.
-On a busy host, it then had 980 to 3,449 statements per second, and c59aa665 had 996 to 1,828.
+Three alternating runs of 6 s after that commit, on an overloaded host, with 8 shards and 64 connections:
+
+| | c59aa665 | Without those cuts |
+|---|--:|--:|
+| Cuts for each scatter UPDATE | 0.54, 0.55, 0.53 | 0.07, 0.09, 0.09 |
+| Shard statements for each scatter UPDATE, with one point write | 22.4, 22.6, 22.2 | 19.9, 19.4, 20.5 |
+| Statements per second | 1,384, 1,409, 1,719 | 4,172, 3,602, 3,716 |
 
 `standard`, `checkout` and `long-tail` took no cut in 25 s each, on 4 to 6 shards with the shared page cache. The first and the last included a `shard add`.
 
