@@ -42,15 +42,19 @@ Sixteen read-only clients beside six writers, with one of two proxies stopped af
 
 | Stop | Cuts (c59aa665) | Without a relay | With `RetentionRelay` |
 |---|--:|--:|--:|
-| 0.5 s | 0 of 389 | 0 of 391 | RELAY1 |
-| 0.9 s | 0 of 304 | 4 of 373 | RELAY2 |
-| 2 s | 0 of 322 | 3 of 276 | RELAY3 |
+| 0.5 s | 0 of 389 | 0 of 391 | 0 of 341 |
+| 0.9 s | 0 of 304 | 4 of 373 | 0 of 367 |
+| 2 s | 0 of 322 | 3 of 276 | 0 of 272 |
 
 | Option | Verdict |
 |---|---|
 | A longer history | Every hot row pays for it, and a longer stall still fails |
 | Shards keep their history while a proxy's heartbeat is overdue | Every event loop would send several messages a second to every shard |
 | **The first shard relays the timestamp after 300 ms, unless the proxy has confirmed its own requests** | Chosen. It costs one more message for a transaction that lasts 100 ms. The others keep a relayed timestamp for 3 s, and the relay repeats each second |
+
+A stalled agent is still worse than with cuts. With three stops of 2 s in each run, on an overloaded host, cuts had 0 to 7 failures in five runs, and timestamps had 1 to 62 in eight.
+The agent can resume without a clock, which raises its horizon above the waiting timestamps. And a snapshot that omits the rows of an unreachable decision shard is now taken at once, so retries fail faster.
+Such a statement could instead wait for the decision, since the snapshot is right unless the part commits below its timestamp. That is not built.
 
 ## The length of the file
 
