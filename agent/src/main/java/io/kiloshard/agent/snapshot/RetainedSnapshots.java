@@ -79,9 +79,11 @@ public final class RetainedSnapshots {
     }
     var timestamp = new CompletableFuture<Long>();
     CompletableFuture<ShardReply> reply =
-        timestamp.thenCompose(chosen -> {
-relay.addSnapshot(request.cutId(), chosen);
-return attachEntry(cut, chosen, /* needsFile= */ true);});
+        timestamp.thenCompose(
+            chosen -> {
+              relay.addSnapshot(request.cutId(), chosen);
+              return attachEntry(cut, chosen, /* needsFile= */ true);
+            });
     timestampWaiters.add(timestamp);
     chooseTimestamp();
     return reply;

@@ -281,7 +281,9 @@ public sealed interface ShardRequest {
    * commit. Statements name that state by {@code cutId}, or by {@link ReadScope#ofTimestamp}.
    *
    * @param timestamp if {@link #NOW}, the shard chooses one, and the proxy gets the reply once it
-   *     has passed. The reply has the timestamp. The shard relays it to the others after 300 ms, unless the proxy has confirmed its own requests to them by repeating this one with that timestamp
+   *     has passed. The reply has the timestamp. The shard relays it to the others after 300 ms,
+   *     unless the proxy has confirmed its own requests to them by repeating this one with that
+   *     timestamp
    * @param isForTransaction whether a drain of the shard waits for the release
    */
   record RetainSnapshot(int shardId, long cutId, long timestamp, boolean isForTransaction)

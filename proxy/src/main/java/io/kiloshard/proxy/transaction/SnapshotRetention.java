@@ -91,8 +91,9 @@ public final class SnapshotRetention {
               if (reply instanceof ShardReply.Completed completed
                   && ageNanos <= MAX_TIMESTAMP_AGE_NANOS) {
                 retention.timestamp = completed.timestamp();
-                retention.scheduleRound(DELAY_MILLIS - TimeUnit.NANOSECONDS.toMillis(ageNanos), 1)
-                  .thenRun(() -> retention.confirmRound(shardId));
+                retention
+                    .scheduleRound(DELAY_MILLIS - TimeUnit.NANOSECONDS.toMillis(ageNanos), 1)
+                    .thenRun(() -> retention.confirmRound(shardId));
                 return CompletableFuture.completedFuture(Optional.of(retention));
               }
               retention.release();
