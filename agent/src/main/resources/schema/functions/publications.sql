@@ -54,10 +54,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     'tables', coalesce(jsonb_agg(jsonb_build_object(
       'name', entry -> 'name',
       'kind', entry -> 'kind',
-      'key_column', coalesce(entry ->> 'routing_id', entry ->> 'shard_key'),
+      'key_column', coalesce(routing_id, entry ->> 'shard_key'),
       'key_type_oid', coalesce((SELECT (c ->> 'type_oid')::integer FROM jsonb_array_elements(entry -> 'columns') c
                                  WHERE c -> 'name' = entry -> 'shard_key' AND entry ->> 'kind' = 'SHARDED'
-                                   AND entry ->> 'routing_id' IS NULL), 0),
+                                   AND routing_id IS NULL), 0),
       'global_key_columns', ARRAY(SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
                                    WHERE conrelid = relid AND contype = 'p'
                                      AND entry -> 'global_unique_keys' @> jsonb_build_array(jsonb_build_object('name', conname))
@@ -66,6 +66,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
       'publications', publications)), '[]'))::text
     FROM (SELECT relid, jsonb_agg(publication ORDER BY publication ->> 'name') AS publications FROM route GROUP BY relid) routes
     JOIN publishable USING (relid)
+    -- A DELETE has only the primary key, which has the shard key unless it has the routing ID.
+    LEFT JOIN LATERAL (SELECT attname::text AS routing_id
+                         FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+                        WHERE conrelid = relid AND contype = 'p' AND attname = entry ->> 'routing_id') primary_key ON true
 $$;
 
 -- Follows each change of the catalog.

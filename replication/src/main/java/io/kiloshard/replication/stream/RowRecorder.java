@@ -70,7 +70,12 @@ final class RowRecorder {
       findValues(tuples, newIndex, newOffsets);
     }
     int bucket = findBucket(tuples, hasOld, hasNew);
-    if (!relation.isReference() && bucket != ShardKeys.UNKNOWN && !ownedBuckets.contains(bucket)) {
+    // Only a schema change deletes copies by a replica identity that lacks the logged key column.
+    boolean isCopy =
+        bucket == ShardKeys.UNKNOWN
+            ? operation == LoggedChange.DELETE
+            : !relation.isReference() && !ownedBuckets.contains(bucket);
+    if (isCopy) {
       return;
     }
     int oldHash = hasOld ? hashGlobalKey(tuples, oldOffsets) : 0;

@@ -15,7 +15,8 @@ public record StreamSchema(List<Integer> shardIds, List<PublishedTable> tables) 
   /**
    * A table and its placement.
    *
-   * @param keyColumn the column that gives a row's bucket, or null if the table is not distributed
+   * @param keyColumn the column of the replica identity that gives a row's bucket, or null if the
+   *     table is not distributed
    * @param keyTypeOid the type of {@code keyColumn}, or 0 if its values are IDs that carry a bucket
    * @param globalKeyColumns the primary key, if equal values can lie on different shards
    * @param generatedColumns which are not published

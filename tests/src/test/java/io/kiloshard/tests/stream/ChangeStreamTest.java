@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -206,6 +207,49 @@ class ChangeStreamTest {
         assertThat(listBuckets(high)).allMatch(bucket -> bucket / 100 == 1 || bucket >= 512);
       }
     }
+  }
+
+  @Test
+  void findsTheBucketOfADeleteWhosePrimaryKeyLacksTheRoutingId() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE tickets (buyer int PRIMARY KEY, id bigint GENERATED ALWAYS AS IDENTITY UNIQUE) WITH (shard_key = 'buyer')",
+        "INSERT INTO tickets VALUES (1)",
+        "CREATE PUBLICATION one_bucket FOR ALL TABLES WITH (buckets = '%d')"
+            .formatted(Buckets.hashInteger(1)),
+        "DELETE FROM tickets",
+        "INSERT INTO orders VALUES (1, 0)");
+    consumer = new StreamConsumer(cluster, 0, "feed", "one_bucket");
+
+    assertThat(readChanges()).containsExactly("DELETE tickets {buyer=1, id=null}");
+  }
+
+  @Test
+  void hidesTheDeletionOfAMovesCopiesUnderANewPrimaryKey() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE tickets (buyer int, id bigint GENERATED ALWAYS AS IDENTITY) WITH (shard_key = 'buyer')",
+        "BEGIN; INSERT INTO orders VALUES (1, 0); INSERT INTO tickets VALUES (1); COMMIT");
+    assertThat(readChanges()).hasSize(2);
+    String bucket = Integer.toString(Buckets.hashInteger(1));
+    cluster.runCommand("bucket", "move", bucket, "--to", "shard-0");
+
+    try (Connection source = cluster.openShardConnection("shard-0")) {
+      // The move's cleanup waits for this lock before it reaches tickets.
+      executeSql(source, "BEGIN", "LOCK test.orders IN SHARE MODE");
+      var move =
+          CompletableFuture.runAsync(
+              () -> cluster.runCommand("bucket", "move", bucket, "--to", "shard-1"));
+      waitUntil("the cleanup waits", cluster::hasLockWaiter);
+      assertThat(cluster.queryShards("SELECT FROM test.tickets")).hasSize(2);
+      executeSql(connection, "ALTER TABLE tickets ADD PRIMARY KEY (id)");
+      assertThat(cluster.queryShards("SELECT FROM test.tickets")).hasSize(1);
+      executeSql(source, "ROLLBACK");
+      move.join();
+    }
+    executeSql(connection, "UPDATE orders SET amount = 1");
+
+    assertThat(readChanges()).containsExactly("UPDATE orders {id=1, amount=1}");
   }
 
   private static List<Integer> listBuckets(Transaction transaction) {
