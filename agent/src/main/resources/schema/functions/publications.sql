@@ -52,6 +52,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT jsonb_build_object(
     'shard_ids', (SELECT document::json -> 'shard_ids' FROM kiloshard.catalog),
     'tables', coalesce(jsonb_agg(jsonb_build_object(
+      'oid', relid::integer,
       'name', entry -> 'name',
       'kind', entry -> 'kind',
       'key_column', coalesce(routing_id, entry ->> 'shard_key'),

@@ -28,13 +28,15 @@ final class ChangeRecorder {
 
   /** A Relation message, and what follows from it under the current schema. */
   private static final class SourceRelation {
+    final int oid;
     final TableName name;
     final char identity;
     final List<Attribute> attributes = new ArrayList<>();
     @Nullable RowRecorder recorder;
     int relationsId;
 
-    SourceRelation(TableName name, char identity) {
+    SourceRelation(int oid, TableName name, char identity) {
+      this.oid = oid;
       this.name = name;
       this.identity = identity;
     }
@@ -46,7 +48,7 @@ final class ChangeRecorder {
   private final Map<List<LoggedRelation>, Integer> idsByRelations = new HashMap<>();
   private final Map<Integer, SourceRelation> relationsByOid = new HashMap<>();
   private final Map<Integer, TableName> typeNamesByOid = new HashMap<>();
-  private final Map<TableName, PublishedTable> tablesByName = new HashMap<>();
+  private final Map<Integer, PublishedTable> tablesByOid = new HashMap<>();
   private final ChangeDecoder ownershipDecoder = new ChangeDecoder();
   private final Function<String, BucketSet> ownershipParser;
   private BucketSet ownedBuckets;
@@ -61,8 +63,8 @@ final class ChangeRecorder {
   }
 
   void setSchema(StreamSchema schema) {
-    tablesByName.clear();
-    schema.tables().forEach(table -> tablesByName.put(table.name(), table));
+    tablesByOid.clear();
+    schema.tables().forEach(table -> tablesByOid.put(table.oid(), table));
     relationsByOid.values().forEach(this::bindRelation);
   }
 
@@ -106,7 +108,7 @@ final class ChangeRecorder {
 
   private SourceRelation readRelation(ByteBuf message) {
     int oid = message.readInt();
-    var relation = new SourceRelation(readName(message), (char) message.readByte());
+    var relation = new SourceRelation(oid, readName(message), (char) message.readByte());
     for (int remaining = message.readShort(); remaining > 0; remaining--) {
       boolean isIdentity = (message.readByte() & 1) != 0;
       String name = readString(message);
@@ -126,10 +128,10 @@ final class ChangeRecorder {
   }
 
   private void bindRelation(SourceRelation relation) {
-    PublishedTable table = tablesByName.get(relation.name);
+    PublishedTable table = tablesByOid.get(relation.oid);
     relation.recorder = null;
     if (table != null) {
-      var recorder = new RowRecorder(table, relation.name, relation.identity, relation.attributes);
+      var recorder = new RowRecorder(table, relation.identity, relation.attributes);
       relation.recorder = recorder;
       relation.relationsId = internRelations(List.of(recorder.relation));
     }

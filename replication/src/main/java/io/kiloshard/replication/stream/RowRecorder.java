@@ -1,7 +1,6 @@
 package io.kiloshard.replication.stream;
 
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -28,7 +27,7 @@ final class RowRecorder {
 
   private final int[] newOffsets;
 
-  RowRecorder(PublishedTable table, TableName name, char identity, List<Attribute> attributes) {
+  RowRecorder(PublishedTable table, char identity, List<Attribute> attributes) {
     this.table = table;
     List<String> columns = attributes.stream().map(Attribute::name).toList();
     keyIndex = table.keyColumn() == null ? ABSENT : columns.indexOf(table.keyColumn());
@@ -45,7 +44,7 @@ final class RowRecorder {
     newOffsets = new int[columns.size() + 1];
     relation =
         new LoggedRelation(
-            name,
+            table.name(),
             table.kind() == Table.Kind.REFERENCE,
             identity,
             IntStream.of(publishedIndexes).mapToObj(attributes::get).toList(),

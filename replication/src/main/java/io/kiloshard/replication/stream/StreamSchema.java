@@ -15,6 +15,8 @@ public record StreamSchema(List<Integer> shardIds, List<PublishedTable> tables) 
   /**
    * A table and its placement.
    *
+   * @param oid on this shard. A Relation message can have an outdated name, because a schema's
+   *     rename does not wait for the transactions that write its tables
    * @param keyColumn the column of the replica identity that gives a row's bucket, or null if the
    *     table is not distributed
    * @param keyTypeOid the type of {@code keyColumn}, or 0 if its values are IDs that carry a bucket
@@ -22,6 +24,7 @@ public record StreamSchema(List<Integer> shardIds, List<PublishedTable> tables) 
    * @param generatedColumns which are not published
    */
   public record PublishedTable(
+      int oid,
       TableName name,
       Table.Kind kind,
       @Nullable String keyColumn,

@@ -49,6 +49,7 @@ final class SimulatedShard {
             .map(
                 kind ->
                     new PublishedTable(
+                        kind == Table.Kind.SHARDED ? SHARDED_OID : REFERENCE_OID,
                         NAMES.get(kind == Table.Kind.SHARDED ? 0 : 1),
                         kind,
                         null,

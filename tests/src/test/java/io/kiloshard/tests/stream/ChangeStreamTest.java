@@ -161,6 +161,19 @@ class ChangeStreamTest {
   }
 
   @Test
+  void publishesATransactionThatOutlastsTheRenameOfItsSchema() throws SQLException {
+    try (Connection writer = cluster.openConnection()) {
+      executeSql(writer, "BEGIN", "INSERT INTO test.orders VALUES (1, 0)");
+      executeSql(connection, "ALTER SCHEMA test RENAME TO renamed");
+      executeSql(writer, "COMMIT", "UPDATE renamed.orders SET amount = 1");
+    }
+    executeSql(connection, "ALTER SCHEMA renamed RENAME TO test", "DELETE FROM orders");
+
+    assertThat(readChanges()).containsExactly("INSERT orders {id=1, amount=0}");
+    assertThat(readChanges()).containsExactly("UPDATE orders {id=1, amount=1}");
+  }
+
+  @Test
   void publishesPartitionsByTheirOwnOrTheRootName() throws SQLException {
     executeSql(
         connection,
