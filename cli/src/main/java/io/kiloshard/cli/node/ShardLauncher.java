@@ -1,5 +1,6 @@
 package io.kiloshard.cli.node;
 
+import io.kiloshard.core.config.Setting;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 import static java.util.Objects.requireNonNull;
@@ -62,7 +63,7 @@ public final class ShardLauncher {
                   : ShardLocales.findClusterLocale(config, missingNodes))
               .orElse(DatabaseLocale.DEFAULT);
       installation.executeOffline(
-          template, "DROP DATABASE postgres\n" + locale.formatCreateDatabase(DATABASE_NAME));
+          template, config.getInt(Setting.SHARD_MAX_CONNECTIONS), "DROP DATABASE postgres\n" + locale.formatCreateDatabase(DATABASE_NAME));
       // Each copy syncs a thousand files. Concurrent ones would delay a running cluster's commits.
       StreamSupport.stream(missingNodes.spliterator(), /* parallel= */ isNewCluster)
           .forEach(node -> copyTemplate(template, config.getNodeDirectory(node.name())));
