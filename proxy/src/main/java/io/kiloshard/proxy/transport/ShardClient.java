@@ -282,7 +282,8 @@ public final class ShardClient implements ShardTransport {
       if (agent.checkSilence()) {
         scheduleSilenceCheck();
       }
-      if (agent.isSilent() && agent.isOpen() && !mayServePrimary(agent)) {
+      // After a shorter pause, a drained agent still replies that it has not executed them.
+      if (agent.isOpen() && agent.isLost(view.lostAgentMillis) && !mayServePrimary(agent)) {
         agent.close();
       }
     }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.config.Setting;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.core.testing.TestPostgres.CLUSTER_SECRET;
 import static io.kiloshard.core.testing.TestPostgres.HOST;
@@ -69,15 +70,7 @@ class ShardClientTest {
       var view =
           new ClusterView(
               ClusterClock.createAbsent(),
-              ClusterConfig.createLocal(
-                  CLUSTER_SECRET,
-                  Path.of("."),
-                  List.of(),
-                  List.of(
-                      createAgent("agent-0", primary),
-                      createAgent("agent-1", standby),
-                      NodeConfig.createShard("shard-0", HOST, 1, "agent-0", null),
-                      NodeConfig.createShard("standby", HOST, 2, "agent-1", "shard-0"))));
+createReplicatedConfig(primary, standby));
       var client = new ShardClient(loop, view, SECURITY);
 
       CompletableFuture<ShardReply> reply = loop.submit(() -> sendUntilAccepted(client)).get();
@@ -93,6 +86,38 @@ class ShardClientTest {
               .withVersion(table.version() + 1));
       waitUntil("the connection is closed", reply::isDone);
       assertThat(reply.get()).isInstanceOf(ShardReply.Failed.class);
+    }
+  }
+
+  @Test
+  void waitsForTheReplyOfAFormerPrimaryThatPausesForLessThanTheFailoverTimeout() throws Exception {
+    var replySender = new CompletableFuture<Runnable>();
+    try (RpcServer primary =
+            startServer(
+                peer ->
+                    (_, requestId, _) ->
+                        replySender.complete(() -> sendRefusal(peer, requestId)));
+        RpcServer standby = startServer(ShardClientTest::createRefusingHandler)) {
+      var view =
+          new ClusterView(
+              ClusterClock.createAbsent(),
+              createReplicatedConfig(primary, standby)
+                  .withSettings(Map.of(Setting.FAILOVER_TIMEOUT_MILLIS, "5000")));
+      var client = new ShardClient(loop, view, SECURITY);
+      CompletableFuture<ShardReply> reply = loop.submit(() -> client.sendRequest(REQUEST)).get();
+      replySender.get();
+
+      RoutingTable table = view.getRoutingTable();
+      view.updateRouting(
+          table
+              .withShard(table.shards().getFirst().withPrimary("standby", 2))
+              .withVersion(table.version() + 1));
+      waitUntil("the agent is silent", () -> loop.submit(() -> client.hasLostAgent(0)).get());
+      client.scheduleDelay(2 * SilenceDetector.TICK_MILLIS).get();
+      assertThat(reply).isNotDone();
+
+      loop.execute(replySender.get());
+      assertThat(reply.get()).isInstanceOf(ShardReply.NotExecuted.class);
     }
   }
 
@@ -185,13 +210,28 @@ class ShardClientTest {
   }
 
   private static RpcHandler createRefusingHandler(RpcPeer peer) {
-    return (_, requestId, _) ->
+    return (_, requestId, _) -> sendRefusal(peer, requestId);
+  }
+
+  private static void sendRefusal(RpcPeer peer, int requestId) {
         peer.sendReply(
             requestId,
             output -> {
               ReplyWait.NONE.writeTo(output);
               ShardReplyCodec.encodeReply(output, AgentConnection.UNREACHABLE);
             });
+  }
+
+  private static ClusterConfig createReplicatedConfig(RpcServer primary, RpcServer standby) {
+    return ClusterConfig.createLocal(
+                  CLUSTER_SECRET,
+                  Path.of("."),
+                  List.of(),
+                  List.of(
+                      createAgent("agent-0", primary),
+                      createAgent("agent-1", standby),
+                      NodeConfig.createShard("shard-0", HOST, 1, "agent-0", null),
+                      NodeConfig.createShard("standby", HOST, 2, "agent-1", "shard-0")));
   }
 
   private static NodeConfig createAgent(String name, RpcServer server) {
