@@ -1,5 +1,6 @@
 package io.kiloshard.agent.isolation;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.core.shard.TableSet;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Cut {
   final ReserveCut request;
   final Object origin;
+
+  final long creationNanos = Environment.getNanos();
 
   /** Completes when the cut stops holding commits. */
   final CompletableFuture<Void> holdEnd = new CompletableFuture<>();

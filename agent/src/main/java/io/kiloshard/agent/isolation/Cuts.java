@@ -80,6 +80,11 @@ public final class Cuts {
     return cutsById.values().stream().anyMatch(cut -> isForTransaction(cut.request));
   }
 
+  public boolean hasTransactionCutBefore(long limitNanos) {
+    return cutsById.values().stream()
+        .anyMatch(cut -> isForTransaction(cut.request) && cut.creationNanos - limitNanos < 0);
+  }
+
   /** Whether {@code request} is for the snapshot of REPEATABLE READ, which any table may need. */
   static boolean isForTransaction(ReserveCut request) {
     return request.exportsSnapshot()

@@ -49,6 +49,8 @@ public final class ReplicatedPrimary {
             Integer.class,
             id -> drainShard(agent.getShard(id), /* endsSessionLocks= */ false))
         .registerMethod(
+            Replication.TRY_DRAIN_METHOD, Integer.class, id -> tryDrainShard(agent.getShard(id)))
+        .registerMethod(
             Replication.RESTART_DRAIN_METHOD,
             Integer.class,
             id -> drainShard(agent.getShard(id), /* endsSessionLocks= */ true));
@@ -145,6 +147,14 @@ public final class ReplicatedPrimary {
     } catch (SQLException | InterruptedException e) {
       shard.restart("a lease heartbeat failed: " + e.getMessage());
     }
+  }
+
+  private static boolean tryDrainShard(ShardRuntime shard) throws InterruptedException {
+    if (new Drain(List.of(shard)).hasOldTransaction()) {
+      return false;
+    }
+    drainShard(shard, /* endsSessionLocks= */ false);
+    return true;
   }
 
   private static Empty drainShard(ShardRuntime shard, boolean endsSessionLocks)

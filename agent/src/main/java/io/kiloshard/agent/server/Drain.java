@@ -28,6 +28,9 @@ public final class Drain {
   /** After {@link #TIMEOUT}, only the work that a lock's holder has kept admitted remains. */
   private static final Duration SESSION_LOCK_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Longer than a transaction waits in the backlog of a slow machine. */
+  private static final Duration OLD_TRANSACTION_AGE = Duration.ofSeconds(10);
+
   private static final long POLL_INTERVAL_MILLIS = 2;
 
   private final List<ShardRuntime> shards;
@@ -65,6 +68,12 @@ public final class Drain {
     return waitUntilIdle()
         || (hasSessionLock()
             && waitUntilIdle(SESSION_LOCK_TIMEOUT, /* ignoresSessionLocks= */ true));
+  }
+
+  /** Whether a transaction, its snapshot or a session-level lock is likely to outlast a drain. */
+  public boolean hasOldTransaction() {
+    long limitNanos = Environment.getNanos() - OLD_TRANSACTION_AGE.toNanos();
+    return !testAll(executor -> !executor.hasTransactionBefore(limitNanos));
   }
 
   public boolean hasSessionLock() {

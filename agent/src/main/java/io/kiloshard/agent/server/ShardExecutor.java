@@ -183,6 +183,11 @@ public final class ShardExecutor {
     return transactions.hasClientTransaction(ignoresSessionLocks);
   }
 
+  boolean hasTransactionBefore(long limitNanos) {
+    return transactions.hasTransactionBefore(limitNanos)
+        || shard.isolation().getCuts().hasTransactionCutBefore(limitNanos);
+  }
+
   boolean hasSessionLock() {
     return transactions.hasSessionLock();
   }

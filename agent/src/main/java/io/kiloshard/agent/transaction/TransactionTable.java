@@ -109,6 +109,10 @@ public final class TransactionTable implements TransactionControl {
     return parts.listParts().size();
   }
 
+  public boolean hasTransactionBefore(long limitNanos) {
+    return parts.listParts().stream().anyMatch(part -> part.startNanos - limitNanos < 0);
+  }
+
   public boolean hasSessionLock() {
     return parts.listParts().stream().anyMatch(Transaction::isSessionLock);
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.config.ClusterConfig;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresReplicaSet.class);
   private static final Duration LEASE_CALL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration DRAIN_CALL_TIMEOUT = Duration.ofSeconds(15);
   private static final long REPROBE_MILLIS = 50;
 
   private final ClusterConfig config;
@@ -236,6 +238,13 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   public void drainAgent(String node, boolean isRestart) {
     Replication.drainShard(
         client, shard.getNode(node).agentAddress().toSocketAddress(), shard.id(), isRestart);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> tryDrainAgent(String node) {
+    var agent = shard.getNode(node).agentAddress().toSocketAddress();
+    return client.callAsync(
+        agent, Replication.TRY_DRAIN_METHOD, shard.id(), Boolean.class, DRAIN_CALL_TIMEOUT);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.concurrent.CompletableFuture;
 import io.kiloshard.core.replication.RestartRequest.Repair;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.Versioned;
@@ -68,6 +69,12 @@ interface ReplicaSet {
    * PrimaryChange#isRestart}.
    */
   void drainAgent(String node, boolean isRestart);
+
+  /**
+   * As {@link #drainAgent} for a switchover, without blocking. Completes with false if the agent
+   * has not started the drain, because an old transaction would make it fail.
+   */
+  CompletableFuture<Boolean> tryDrainAgent(String node);
 
   /** Ends recovery on the node, after it has replayed all the WAL that it has acknowledged. */
   void promoteNode(String node);

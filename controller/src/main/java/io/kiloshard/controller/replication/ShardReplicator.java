@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.Set;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -34,7 +35,7 @@ final class ShardReplicator {
 
   private final ReplicaSet replicas;
   private final long timeoutMillis;
-  private final SlowPrimaryPolicy slowPrimaryPolicy = new SlowPrimaryPolicy();
+  private final SlowPrimaryDrainer slowPrimaryDrainer;
   private ShardHealth health = ShardHealth.UNKNOWN;
   private Map<String, Long> claimedSessionIds = Map.of();
   private @Nullable ClaimedState claim;
@@ -47,6 +48,7 @@ final class ShardReplicator {
   ShardReplicator(ReplicaSet replicas, long timeoutMillis) {
     this.replicas = replicas;
     this.timeoutMillis = timeoutMillis;
+    this.slowPrimaryDrainer = new SlowPrimaryDrainer(replicas);
     this.primarySeenMillis = replicas.getMonotonicMillis();
     this.waitReportMillis = primarySeenMillis;
   }
@@ -88,14 +90,11 @@ final class ShardReplicator {
               replicas, current, timeoutMillis, findFenceStartMillis(state, primary));
     }
     standbys.runRound(primary, statuses, health);
-    slowPrimaryPolicy
-        .chooseSuccessor(replicas.getMonotonicMillis(), current.getState(), health)
-        .ifPresent(
-            successor -> {
-              LOG.warn(
-                  "Switching from {}, whose machine is slow, to {}", state.primary(), successor);
-              startSwitchover(state.term(), successor, /* isRestart= */ false);
-            });
+    Set<String> servableNames = new TreeSet<>(current.getState().promotable().keySet());
+    servableNames.removeIf(name -> !statuses.containsKey(name) || !replicas.isAgentKnownToRun(name));
+    slowPrimaryDrainer
+        .runRound(current.getState(), servableNames, health)
+        .ifPresent(successor -> stopPrimary(state.primary(), successor));
   }
 
   /** Whether this controller has elected a primary whose fence it has yet to lift. */
@@ -140,9 +139,13 @@ final class ShardReplicator {
                         SqlState.UNAVAILABLE,
                         "the agent of " + names.getFirst() + " does not answer"));
     replicas.drainAgent(state.primary(), isRestart);
+    stopPrimary(state.primary(), successor);
+  }
+
+  private void stopPrimary(String primary, String successor) {
     preferredPrimary = successor;
     primarySeenMillis = replicas.getMonotonicMillis();
-    replicas.restartNode(state.primary(), Repair.NONE, successor);
+    replicas.restartNode(primary, Repair.NONE, successor);
   }
 
   /** Elects {@code target} although it may lack acknowledged writes. */

@@ -186,6 +186,7 @@ final class StandbyManager {
       ShardHealth health) {
     Set<String> answeringPromotable = new TreeSet<>(promotable.keySet());
     answeringPromotable.retainAll(answeringNames);
+    answeringPromotable.removeIf(name -> lacksAgent(name, health));
     for (String name :
         slowStandbyPolicy.findReleased(
             replicas.getMonotonicMillis(),
@@ -198,6 +199,11 @@ final class StandbyManager {
       joins.remove(name);
       flushProgress.remove(name);
     }
+  }
+
+  /** A standby whose agent is down cannot take over, so it does not replace a slow one. */
+  private boolean lacksAgent(String name, ShardHealth health) {
+    return !health.slowNodes().contains(name) && !replicas.isAgentResponsive(name);
   }
 
   /** Returns whether a required standby has restarted, disconnected or stopped acknowledging. */
@@ -257,7 +263,7 @@ final class StandbyManager {
           // A WAL receiver that is between two timelines keeps its name across a reload.
           replicas.reclaimSlot(name, applicationName, primaryName);
         } else if (flushLsn >= previous.primaryLsn()) {
-          boolean hasOtherStandby = !claim.getState().promotable().isEmpty() || !joins.isEmpty();
+          boolean hasOtherStandby = !joins.isEmpty() || !claim.getState().promotable().keySet().stream().allMatch(other -> lacksAgent(other, health));
           if (slowStandbyPolicy.mayJoin(name, health, hasOtherStandby)) {
             joins.put(name, new Join(standby.incarnation()));
           }

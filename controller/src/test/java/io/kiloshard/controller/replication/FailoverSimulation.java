@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.concurrent.CompletableFuture;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
@@ -42,6 +43,8 @@ final class FailoverSimulation {
   ShardInfo publishedShard = ShardInfo.createInitial(0, "replica-0", "identity", List.of());
   int removalCount;
   ShardHealth health = ShardHealth.UNKNOWN;
+  CompletableFuture<Boolean> drainReply = CompletableFuture.completedFuture(true);
+  int drainRequestCount;
 
   final List<SimulatedController> controllers = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();

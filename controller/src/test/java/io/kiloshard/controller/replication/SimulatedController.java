@@ -191,6 +191,13 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
+  public CompletableFuture<Boolean> tryDrainAgent(String node) {
+    simulation.interleaveFaults();
+    simulation.drainRequestCount++;
+    return simulation.drainReply;
+  }
+
+  @Override
   public void promoteNode(String name) {
     SimulatedNode node = useSession(name);
     if (node.inRecovery) {

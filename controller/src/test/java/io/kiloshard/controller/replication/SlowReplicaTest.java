@@ -1,5 +1,7 @@
 package io.kiloshard.controller.replication;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
@@ -65,6 +67,69 @@ class SlowReplicaTest {
   }
 
   @Test
+  void failsOverWhileTheDrainHasNoReply() {
+    FailoverSimulation simulation = startDrain();
+    long term = getState(simulation).term();
+
+    simulation.controllers.getFirst().unreachableNames.add(PRIMARY);
+    simulation.runForMillis(3000);
+    assertThat(getState(simulation).primary()).isEqualTo(STANDBY);
+
+    simulation.controllers.getFirst().unreachableNames.clear();
+    simulation.setSlowNodes(Set.of(), false, 1000);
+    simulation.runForMillis(10_000);
+    assertThat(getState(simulation).promotable()).containsOnlyKeys(PRIMARY);
+    simulation.drainReply.complete(true);
+    simulation.runForMillis(10_000);
+    assertThat(getState(simulation).term()).as("after the late reply").isEqualTo(term + 1);
+  }
+
+  @Test
+  void keepsThePrimaryRunningIfTheSuccessorIsLostDuringTheDrain() {
+    FailoverSimulation simulation = startDrain();
+    long incarnation = simulation.nodes.get(PRIMARY).incarnation;
+
+    simulation.nodes.get(STANDBY).running = false;
+    simulation.drainReply.complete(true);
+    simulation.runForMillis(5000);
+
+    assertThat(simulation.nodes.get(PRIMARY).incarnation).isEqualTo(incarnation);
+    assertThat(simulation.nodes.get(PRIMARY).configuredStandbys).isEmpty();
+  }
+
+  @Test
+  void backsOffAfterAFailedDrainButNotAfterADeclinedOne() {
+    FailoverSimulation simulation = startDrain();
+
+    simulation.drainReply.completeExceptionally(new TimeoutException());
+    simulation.runForMillis(60_000);
+    // At 0, 15 and 45 s.
+    assertThat(simulation.drainRequestCount).isEqualTo(3);
+
+    simulation.drainReply = CompletableFuture.completedFuture(false);
+    simulation.runForMillis(600_000);
+    assertThat(getState(simulation).primary()).isEqualTo(PRIMARY);
+
+    simulation.drainReply = CompletableFuture.completedFuture(true);
+    simulation.runForMillis(2000);
+    assertThat(getState(simulation).primary()).isEqualTo(STANDBY);
+  }
+
+  @Test
+  void waitsForASlowStandbyWhileTheOtherHasNoAgent() {
+    FailoverSimulation simulation = startShard(2);
+    simulation.setSlowNodes(Set.of(STANDBY), false, 1000);
+    simulation.runForMillis(5000);
+
+    simulation.nodes.get(SECOND_STANDBY).agentResponsive = false;
+    simulation.runForMillis(5000);
+    simulation.nodes.get(PRIMARY).running = false;
+    simulation.runForMillis(5000);
+
+    assertThat(getState(simulation).primary()).isEqualTo(STANDBY);
+  }
+
+  @Test
   void leavesOutASlowStandbyOnlyWhileAnotherRemains() {
     FailoverSimulation simulation = startShard(2);
 
@@ -127,6 +192,16 @@ class SlowReplicaTest {
       simulation.runForMillis(recovers ? 2000 : 32_000);
       assertThat(getState(simulation).promotable()).containsOnlyKeys(STANDBY);
     }
+  }
+
+  /** Returns a shard with one standby, whose slow primary has yet to reply to the drain. */
+  private static FailoverSimulation startDrain() {
+    FailoverSimulation simulation = startShard(1);
+    simulation.drainReply = new CompletableFuture<>();
+    simulation.setSlowNodes(Set.of(PRIMARY), false, 1000);
+    simulation.runForMillis(1000);
+    assertThat(simulation.drainRequestCount).isOne();
+    return simulation;
   }
 
   private static FailoverSimulation startShard(int standbyCount) {

@@ -49,6 +49,12 @@ public final class Replication {
   /** As {@link #DRAIN_METHOD}, but session-level advisory locks do not make it fail. */
   public static final String RESTART_DRAIN_METHOD = "replication.drain_for_restart";
 
+  /**
+   * As {@link #DRAIN_METHOD}, and returns true. Returns false without pausing the shard if it has a
+   * transaction or a session-level advisory lock that is too old to be expected to end.
+   */
+  public static final String TRY_DRAIN_METHOD = "replication.try_drain";
+
   /** Agent method with an empty request and reply. */
   public static final String PING_METHOD = "replication.ping";
 

@@ -1,5 +1,8 @@
 package io.kiloshard.tests.replication;
 
+import java.sql.Connection;
+import java.time.Duration;
+import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +32,9 @@ class SlowMachineTest extends FailoverFixture {
             .withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 10_000)
             .start();
     load = new CounterLoad(cluster);
+    Connection idleSession = cluster.openConnection();
+    executeSql(idleSession, "BEGIN", "INSERT INTO counters VALUES (-1, 0)");
+    long beginNanos = System.nanoTime();
     waitForShard(FIRST, false);
     load.verifyProgress("start");
     long term = getShardStatus().get("term").asLong();
@@ -36,7 +42,10 @@ class SlowMachineTest extends FailoverFixture {
     var runDirectory = LocalCluster.open(cluster.getConfigFile()).getRunDirectory();
     var isDone = new AtomicBoolean();
 
-    try (var executor = Executors.newSingleThreadExecutor()) {
+    // The agent declines a drain once a transaction is 10 s old, and a verdict takes over 2 s.
+    Thread.sleep(Duration.ofSeconds(8).minusNanos(System.nanoTime() - beginNanos));
+
+    try (idleSession; var executor = Executors.newSingleThreadExecutor()) {
       Future<?> throttle =
           executor.submit(
               () -> {
@@ -50,6 +59,11 @@ class SlowMachineTest extends FailoverFixture {
                 return null;
               });
       try {
+        waitUntil(
+            "the open transaction defers the switchover",
+            () -> cluster.readLog("controller-0").contains(FIRST + " stays the primary"));
+        assertThat(cluster.readLog(agent)).doesNotContain("did not drain");
+        executeSql(idleSession, "COMMIT");
         waitUntil(
             "a standby serves, and the other is promotable",
             () ->
