@@ -1,7 +1,7 @@
 package io.kiloshard.agent.isolation;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.core.shard.TableSet;
 import java.util.ArrayList;

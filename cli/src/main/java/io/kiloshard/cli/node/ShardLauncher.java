@@ -1,6 +1,5 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.core.config.Setting;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.postgres.ShardLocales;
@@ -63,7 +63,9 @@ public final class ShardLauncher {
                   : ShardLocales.findClusterLocale(config, missingNodes))
               .orElse(DatabaseLocale.DEFAULT);
       installation.executeOffline(
-          template, config.getInt(Setting.SHARD_MAX_CONNECTIONS), "DROP DATABASE postgres\n" + locale.formatCreateDatabase(DATABASE_NAME));
+          template,
+          config.getInt(Setting.SHARD_MAX_CONNECTIONS),
+          "DROP DATABASE postgres\n" + locale.formatCreateDatabase(DATABASE_NAME));
       // Each copy syncs a thousand files. Concurrent ones would delay a running cluster's commits.
       StreamSupport.stream(missingNodes.spliterator(), /* parallel= */ isNewCluster)
           .forEach(node -> copyTemplate(template, config.getNodeDirectory(node.name())));

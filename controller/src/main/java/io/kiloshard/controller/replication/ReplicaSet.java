@@ -1,11 +1,11 @@
 package io.kiloshard.controller.replication;
 
-import java.util.concurrent.CompletableFuture;
 import io.kiloshard.core.replication.RestartRequest.Repair;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.Versioned;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /**

@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import java.util.Set;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,8 @@ final class ShardReplicator {
     }
     standbys.runRound(primary, statuses, health);
     Set<String> servableNames = new TreeSet<>(current.getState().promotable().keySet());
-    servableNames.removeIf(name -> !statuses.containsKey(name) || !replicas.isAgentKnownToRun(name));
+    servableNames.removeIf(
+        name -> !statuses.containsKey(name) || !replicas.isAgentKnownToRun(name));
     slowPrimaryDrainer
         .runRound(current.getState(), servableNames, health)
         .ifPresent(successor -> stopPrimary(state.primary(), successor));

@@ -54,7 +54,8 @@ final class SlowPrimaryDrainer {
         && health.slowNodes().contains(state.primary())
         && nowMillis >= nextAttemptMillis) {
       if (!wasDeclined) {
-        LOG.warn("Switching from {}, whose machine is slow, to {}", state.primary(), successor.get());
+        LOG.warn(
+            "Switching from {}, whose machine is slow, to {}", state.primary(), successor.get());
       }
       attempt =
           new Attempt(

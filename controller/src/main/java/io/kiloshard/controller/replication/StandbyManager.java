@@ -263,7 +263,10 @@ final class StandbyManager {
           // A WAL receiver that is between two timelines keeps its name across a reload.
           replicas.reclaimSlot(name, applicationName, primaryName);
         } else if (flushLsn >= previous.primaryLsn()) {
-          boolean hasOtherStandby = !joins.isEmpty() || !claim.getState().promotable().keySet().stream().allMatch(other -> lacksAgent(other, health));
+          boolean hasOtherStandby =
+              !joins.isEmpty()
+                  || !claim.getState().promotable().keySet().stream()
+                      .allMatch(other -> lacksAgent(other, health));
           if (slowStandbyPolicy.mayJoin(name, health, hasOtherStandby)) {
             joins.put(name, new Join(standby.incarnation()));
           }

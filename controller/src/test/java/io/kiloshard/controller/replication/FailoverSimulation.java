@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import java.util.concurrent.CompletableFuture;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /**

@@ -1,12 +1,12 @@
 package io.kiloshard.controller.replication;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
 import io.kiloshard.controller.replication.NodeStatus.BackendCounts;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

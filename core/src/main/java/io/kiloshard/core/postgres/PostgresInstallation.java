@@ -110,10 +110,19 @@ public final class PostgresInstallation {
    * Runs each line of {@code sql} in database "template1" of a stopped server, without fsync. The
    * control file records {@code maxConnections}, and PostgreSQL refuses recovery with fewer.
    */
-  public void executeOffline(Path dataDirectory, int maxConnections, String sql) throws IOException {
+  public void executeOffline(Path dataDirectory, int maxConnections, String sql)
+      throws IOException {
     runToCompletion(
         createProcess(
-            "postgres", dataDirectory, "--single", "-F", "-c", "exit_on_error=on", "-c", "max_connections=" + maxConnections, "template1"),
+            "postgres",
+            dataDirectory,
+            "--single",
+            "-F",
+            "-c",
+            "exit_on_error=on",
+            "-c",
+            "max_connections=" + maxConnections,
+            "template1"),
         sql + "\n");
   }
 

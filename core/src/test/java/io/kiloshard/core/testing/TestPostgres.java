@@ -118,7 +118,9 @@ public final class TestPostgres implements AutoCloseable {
   private void initializeDirectory(String... settings) throws IOException {
     installation.initializeDirectory(directory, SUPERUSER_NAME, PASSWORD, 4);
     installation.executeOffline(
-        directory, /* maxConnections= */ 100, DatabaseLocale.DEFAULT.formatCreateDatabase(DATABASE_NAME));
+        directory,
+        /* maxConnections= */ 100,
+        DatabaseLocale.DEFAULT.formatCreateDatabase(DATABASE_NAME));
     String configuration =
         """
         listen_addresses = '%s'

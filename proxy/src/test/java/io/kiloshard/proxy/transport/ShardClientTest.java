@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transport;
 
-import io.kiloshard.core.config.Setting;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.core.testing.TestPostgres.CLUSTER_SECRET;
 import static io.kiloshard.core.testing.TestPostgres.HOST;
@@ -11,6 +10,7 @@ import io.kiloshard.core.clock.ReplyWait;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
@@ -68,9 +68,7 @@ class ShardClientTest {
     try (RpcServer primary = startServer(ShardClientTest::createRefusingHandler);
         RpcServer standby = startServer(_ -> (_, _, _) -> received.complete(true))) {
       var view =
-          new ClusterView(
-              ClusterClock.createAbsent(),
-createReplicatedConfig(primary, standby));
+          new ClusterView(ClusterClock.createAbsent(), createReplicatedConfig(primary, standby));
       var client = new ShardClient(loop, view, SECURITY);
 
       CompletableFuture<ShardReply> reply = loop.submit(() -> sendUntilAccepted(client)).get();
@@ -95,8 +93,7 @@ createReplicatedConfig(primary, standby));
     try (RpcServer primary =
             startServer(
                 peer ->
-                    (_, requestId, _) ->
-                        replySender.complete(() -> sendRefusal(peer, requestId)));
+                    (_, requestId, _) -> replySender.complete(() -> sendRefusal(peer, requestId)));
         RpcServer standby = startServer(ShardClientTest::createRefusingHandler)) {
       var view =
           new ClusterView(
@@ -214,24 +211,24 @@ createReplicatedConfig(primary, standby));
   }
 
   private static void sendRefusal(RpcPeer peer, int requestId) {
-        peer.sendReply(
-            requestId,
-            output -> {
-              ReplyWait.NONE.writeTo(output);
-              ShardReplyCodec.encodeReply(output, AgentConnection.UNREACHABLE);
-            });
+    peer.sendReply(
+        requestId,
+        output -> {
+          ReplyWait.NONE.writeTo(output);
+          ShardReplyCodec.encodeReply(output, AgentConnection.UNREACHABLE);
+        });
   }
 
   private static ClusterConfig createReplicatedConfig(RpcServer primary, RpcServer standby) {
     return ClusterConfig.createLocal(
-                  CLUSTER_SECRET,
-                  Path.of("."),
-                  List.of(),
-                  List.of(
-                      createAgent("agent-0", primary),
-                      createAgent("agent-1", standby),
-                      NodeConfig.createShard("shard-0", HOST, 1, "agent-0", null),
-                      NodeConfig.createShard("standby", HOST, 2, "agent-1", "shard-0")));
+        CLUSTER_SECRET,
+        Path.of("."),
+        List.of(),
+        List.of(
+            createAgent("agent-0", primary),
+            createAgent("agent-1", standby),
+            NodeConfig.createShard("shard-0", HOST, 1, "agent-0", null),
+            NodeConfig.createShard("standby", HOST, 2, "agent-1", "shard-0")));
   }
 
   private static NodeConfig createAgent(String name, RpcServer server) {

@@ -1,9 +1,7 @@
 package io.kiloshard.tests.replication;
 
-import java.sql.Connection;
-import java.time.Duration;
-import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.core.testing.Polling.waitUntil;
+import static io.kiloshard.tests.harness.Sql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +9,8 @@ import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.node.Signals;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -45,7 +45,8 @@ class SlowMachineTest extends FailoverFixture {
     // The agent declines a drain once a transaction is 10 s old, and a verdict takes over 2 s.
     Thread.sleep(Duration.ofSeconds(8).minusNanos(System.nanoTime() - beginNanos));
 
-    try (idleSession; var executor = Executors.newSingleThreadExecutor()) {
+    try (idleSession;
+        var executor = Executors.newSingleThreadExecutor()) {
       Future<?> throttle =
           executor.submit(
               () -> {
