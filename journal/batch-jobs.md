@@ -26,6 +26,9 @@ in which each parameter is a typed NULL.
 PostgreSQL searches its temporary schema first, but never creates a permanent object there. An ordinary schema in that position would receive every unqualified CREATE, and one missed form would drop a user's table at the session's end.
 So the schema comes last, and a name that a permanent relation would hide is refused.
 
+The first version lost permanent objects in two ways. The shards accepted a permanent partition or view of a temporary table, which the cleaner's CASCADE then dropped, so `TemporaryRules` refuses those.
+And a `search_path` of one missing schema was not resolved on a shard, so CREATE TABLE selected the temporary schema.
+
 Tables with ON COMMIT DROP have a second schema. The catalog then says what to drop, also after renames and savepoints, and the session keeps no list.
 
 DROP SCHEMA used to invalidate all cached pages and restart all moves. The cleaner therefore drops the tables first, and creating or dropping an empty schema is now a kind of change that affects neither.

@@ -321,6 +321,7 @@ final class SchemaChanger {
       ShardSchema before,
       ShardSchema after,
       List<String> replayStatements) {
+    TemporaryRules.checkDependencies(after);
     followingChanges.addAll(
         new MaterializedViewRules(catalog, before, after, change.kind(), mayChangeMaterializedViews)
             .listFollowingChanges());

@@ -56,14 +56,16 @@ final class SearchPath {
     return resolvedCatalog == catalog && resolvedInputs.equals(settings.getSearchPathInputs());
   }
 
-  CompletableFuture<Void> resolveSchemas(ShardGateway gateway, SettingValues settings) {
+  /** With {@code hasTemporarySchemas}, a shard would select those in place of a missing schema. */
+  CompletableFuture<Void> resolveSchemas(
+      ShardGateway gateway, SettingValues settings, boolean hasTemporarySchemas) {
     Catalog catalog = gateway.getPlanningCatalog();
     if (isCurrent(catalog, settings)) {
       return CompletableFuture.allOf();
     }
     String value = settings.getValue("search_path");
     CompletableFuture<List<String>> names =
-        SINGLE_SCHEMA.matcher(value).matches()
+        !hasTemporarySchemas && SINGLE_SCHEMA.matcher(value).matches()
             ? CompletableFuture.completedFuture(List.of(value))
             : loadSchemas(gateway, catalog, settings);
     return names.thenAccept(

@@ -275,7 +275,7 @@ public final class Session implements QueryContext {
   }
 
   CompletableFuture<Void> resolveSearchPath() {
-    return searchPath.resolveSchemas(gateway, getSettingValues());
+    return searchPath.resolveSchemas(gateway, getSettingValues(), temporaryRelations.hasSchemas());
   }
 
   @Override

@@ -34,6 +34,10 @@ final class TemporaryRelations {
     this.session = session;
   }
 
+  boolean hasSchemas() {
+    return !schemas.isEmpty();
+  }
+
   List<String> extendSearchPath(List<String> searchPath) {
     return schemas.isEmpty()
         ? searchPath

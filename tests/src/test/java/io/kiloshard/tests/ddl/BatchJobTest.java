@@ -64,6 +64,44 @@ class BatchJobTest {
   }
 
   @Test
+  void permanentRelationsCannotDependOnTemporaryOnes() throws Exception {
+    executeSql(
+        connection,
+        "CREATE TABLE archive AS SELECT 1 AS id",
+        "CREATE VIEW archived AS TABLE archive",
+        "CREATE TABLE events (id int) PARTITION BY RANGE (id)");
+    try (Connection job = cluster.openConnection(0)) {
+      executeSql(
+          job,
+          "CREATE TEMP TABLE ranges (id int) PARTITION BY RANGE (id)",
+          "CREATE TEMP TABLE low_range PARTITION OF ranges FOR VALUES FROM (-9) TO (0)",
+          "CREATE TEMP TABLE staged (id int PRIMARY KEY)",
+          "CREATE TEMP TABLE details (id int REFERENCES staged)");
+
+      assertSqlState("42809", job, "ALTER TABLE ranges ATTACH PARTITION archive DEFAULT");
+      assertSqlState("42809", job, "CREATE TABLE other_range PARTITION OF ranges DEFAULT");
+      assertSqlState("42809", job, "ALTER TABLE events ATTACH PARTITION staged DEFAULT");
+      assertSqlState("42P16", job, "CREATE TABLE notes (id int REFERENCES staged)");
+      assertSqlState("0A000", job, "CREATE OR REPLACE VIEW archived AS TABLE staged");
+      assertSqlState("0A000", job, "CREATE MATERIALIZED VIEW summary AS TABLE staged");
+    }
+    waitUntilNoTemporarySchema();
+    assertThat(queryLong(connection, "TABLE archived")).isEqualTo(1);
+  }
+
+  @Test
+  void missingSchemaDoesNotMakeATableTemporary() throws Exception {
+    try (Connection job = cluster.openConnection(0)) {
+      executeSql(job, "CREATE TEMP TABLE staged (id int)", "SET search_path = missing");
+
+      assertSqlState("0A000", job, "CREATE TABLE results (id int)");
+      assertSqlState("0A000", job, "SELECT 1 AS id INTO results");
+      assertThat(queryLong(job, "SELECT count(*) FROM staged")).isZero();
+    }
+    waitUntilNoTemporarySchema();
+  }
+
+  @Test
   void restartedProxyDropsTheTablesOfItsSessions() throws Exception {
     try (Connection survivor = cluster.openConnection(0);
         Connection lost = cluster.openConnection(1)) {
