@@ -31,6 +31,16 @@ rule rejected only 2 statements a second. Pages needed that shard for their refi
 
 `StandingQueueLimit` therefore limits the requests in flight to a listed machine to what it completes in 200 ms, once most have been late for 2 s.
 
+## Rejections that were wrong
+
+| Case | Cause | Rule |
+|---|---|---|
+| A transaction that had only read, such as a dump, got `53300` in the middle. So did DDL, COPY and the holder of an advisory lock | Only a write exempted a session | All four are exempt. A transaction's first statement can still be rejected, which keeps most of the share |
+| Writes that waited 800 ms for a row counted as a standing queue, so a listed machine rejected statements for any row | The limit looked at latency alone | Half of the reads must be late too. A load of writes alone is left to the agent's own limit |
+| A proxy whose counter had frozen for longer than `statement_timeout` got `57014` at once | Its deadline in cluster time was already past | It sends the request again unless its own timer has expired. Requests in a transaction cannot be repeated, so they carry no deadline |
+
+The pool's share still counts lock waits on a listed machine. A probe cannot tell them from a slow disk; the agent would have to report its wait reasons.
+
 ## Results
 
 Each row is one run of `benchmarks/slow-machine` with 8 shards. Latencies are in ms, with the fault over without. No answer was wrong, and no request for a healthy shard failed.

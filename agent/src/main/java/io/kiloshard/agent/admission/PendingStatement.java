@@ -326,8 +326,7 @@ public final class PendingStatement extends PendingRequest {
     if (earliest == ClusterClock.UNKNOWN || earliest < request.deadlineTime()) {
       return false;
     }
-    abort(
-        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+    abort(ShardReply.Failed.createExpiryError());
     return true;
   }
 

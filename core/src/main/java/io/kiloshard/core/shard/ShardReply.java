@@ -169,7 +169,21 @@ public sealed interface ShardReply {
   /**
    * An error for the client. Class 08 means that the outcome is unknown; any other, not applied.
    */
-  record Failed(SqlException error) implements ShardReply {}
+  record Failed(SqlException error) implements ShardReply {
+    private static final String EXPIRY_DETAIL = "The statement had not started on its shard.";
+
+    /** Returns the error of a request that had no effect, because its deadline has passed. */
+    public static SqlException createExpiryError() {
+      return new SqlException(
+              SqlState.QUERY_CANCELED, "canceling statement due to statement timeout")
+          .withField('D', EXPIRY_DETAIL);
+    }
+
+    public boolean isExpiry() {
+      return error.hasSqlState(SqlState.QUERY_CANCELED)
+          && EXPIRY_DETAIL.equals(error.getFields().get('D'));
+    }
+  }
 
   /**
    * The request had no effect, also on its transaction, so the proxy may send it again.

@@ -65,7 +65,7 @@ final class ActivityTracker {
   }
 
   void finishStatement() {
-    poolMember.finishStatement();
+    poolMember.finishStatement(session.getTransaction().isOpen());
     if (isActive) {
       isActive = false;
       cancelTimeout();
@@ -79,7 +79,7 @@ final class ActivityTracker {
   /** Called whenever the connection starts to wait for the client. */
   void startIdleTimeout(boolean isInTransaction) {
     cancelTimeout();
-    poolMember.finishStatement();
+    poolMember.finishStatement(isInTransaction);
     isActive = false;
     long timeoutMillis = session.getSettingValues().getIdleTimeoutMillis(isInTransaction);
     if (timeoutMillis > 0) {

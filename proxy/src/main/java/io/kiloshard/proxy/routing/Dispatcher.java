@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,32 +238,38 @@ final class Dispatcher {
     if (writes) {
       statement.recordWriteCall(call.statement(), session.isInTransaction());
     }
+    LongFunction<CompletableFuture<ShardReply>> sender =
+        deadlineTime ->
+            sendRequest(
+                owner,
+                shardId,
+                call.statement(),
+                writes,
+                (participation, sentSettings) -> {
+                  if (validation != null && participation != null) {
+                    validation.startTimer(shardId, participation.id());
+                  }
+                  return new ShardRequest.Execute(
+                      shardId,
+                      call,
+                      sentSettings,
+                      findStartTimes(call.statement()),
+                      buckets,
+                      rerouting.getRequestVersion(buckets),
+                      participation,
+                      statement.queryId,
+                      rerouting.getHoldBudgetMillis(),
+                      client.getCommitCounter(shardId),
+                      readScope,
+                      0,
+                      statement.isMultiRound,
+                      deadlineTime);
+                });
+    // A transaction has no effect until the proxy commits it, and its requests cannot be repeated.
     CompletableFuture<ShardReply> reply =
-        sendRequest(
-            owner,
-            shardId,
-            call.statement(),
-            writes,
-            (participation, sentSettings) -> {
-              if (validation != null && participation != null) {
-                validation.startTimer(shardId, participation.id());
-              }
-              return new ShardRequest.Execute(
-                  shardId,
-                  call,
-                  sentSettings,
-                  findStartTimes(call.statement()),
-                  buckets,
-                  rerouting.getRequestVersion(buckets),
-                  participation,
-                  statement.queryId,
-                  rerouting.getHoldBudgetMillis(),
-                  client.getCommitCounter(shardId),
-                  readScope,
-                  0,
-                  statement.isMultiRound,
-                  findDeadlineTime(call));
-            });
+        owner == null && statement.equals(session.getStatement())
+            ? session.deadline.sendRequest(sender)
+            : sender.apply(0);
     if (!writes) {
       return reply;
     }
@@ -443,17 +450,6 @@ final class Dispatcher {
     return shardStatement.needsStartTimes(staged != null ? staged : rerouting.getRequestCatalog())
         ? session.readClock()
         : null;
-  }
-
-  /**
-   * Returns the client's deadline in cluster time, or 0 if its expiry would not cancel {@code
-   * call}.
-   */
-  private long findDeadlineTime(ShardCall call) {
-    return statement.equals(session.getStatement())
-            && call.statement().access() != Access.TRANSACTION_CONTROL
-        ? session.getDeadlineTime()
-        : 0;
   }
 
   /** Completes when the request may be sent again, or fails with the client's error. */

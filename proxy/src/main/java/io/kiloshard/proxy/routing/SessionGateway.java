@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.clock.TimeInterval;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Buckets;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,7 +76,7 @@ public final class SessionGateway extends RoutingGateway {
   private @Nullable Supplier<StartTimes> clock;
 
   private ClientPools.@Nullable Member poolMember;
-  private long deadlineTime;
+  final StatementDeadline deadline = new StatementDeadline();
 
   public SessionGateway(
       ShardClient client, SessionSettings settings, Consumer<SqlException> noticeConsumer) {
@@ -114,18 +112,23 @@ public final class SessionGateway extends RoutingGateway {
     return poolMember;
   }
 
+  public void exemptFromSlowShardLimit() {
+    if (poolMember != null) {
+      poolMember.exemptStatement();
+    }
+  }
+
   ClientPools.@Nullable Member getPoolMember() {
     return poolMember;
   }
 
   /** Tells shards not to start the statement's requests after {@code millis}. 0 removes that. */
   public void setStatementTimeout(long millis) {
-    TimeInterval now = millis == 0 ? TimeInterval.UNKNOWN : client.getView().readClusterTime();
-    deadlineTime = now.isKnown() ? now.latest() + TimeUnit.MILLISECONDS.toNanos(millis) : 0;
-  }
-
-  long getDeadlineTime() {
-    return deadlineTime;
+    if (millis == 0) {
+      deadline.clear();
+    } else {
+      deadline.start(client.getView().readClusterTime(), millis);
+    }
   }
 
   /** Makes {@link #getHomeShardId} return the present owner of the home bucket from now on. */
@@ -239,7 +242,7 @@ public final class SessionGateway extends RoutingGateway {
   /** Fails the current statement with {@code reason}, unless it finishes first. */
   public void cancelStatement(SqlException reason) {
     statement.cancellation = reason;
-    deadlineTime = 0;
+    deadline.clear();
     statement.contactedShardIds.stream()
         .forEach(
             shardId -> client.sendRequest(new ShardRequest.Cancel(shardId, statement.queryId)));

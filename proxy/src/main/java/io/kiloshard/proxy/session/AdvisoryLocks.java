@@ -66,6 +66,10 @@ final class AdvisoryLocks {
     this.client = client;
   }
 
+  boolean hasHeldLock() {
+    return !heldLocks.isEmpty();
+  }
+
   List<String> listHeldKeys() {
     return heldLocks.keySet().stream().map(LockKey::formatValues).toList();
   }

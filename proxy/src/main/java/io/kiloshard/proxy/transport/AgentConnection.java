@@ -57,7 +57,7 @@ final class AgentConnection {
       // The wait for the end of a lease says nothing about the agent's load.
       return request instanceof ShardRequest.LeaseHistory lease && lease.awaitsEnd()
           ? reply
-          : load.trackRequest(reply);
+          : load.trackRequest(request, reply);
     }
     long nowNanos = Environment.getNanos();
     if (nowNanos - nextAttemptNanos < 0

@@ -2,6 +2,8 @@ package io.kiloshard.proxy.transport;
 
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardStatement.Access;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -56,13 +58,19 @@ final class AgentLoad {
   }
 
   private static <T> CompletableFuture<T> measureLatency(
-      StandingQueueLimit limit, CompletableFuture<T> reply) {
+      StandingQueueLimit limit, ShardRequest request, CompletableFuture<T> reply) {
+    boolean isRead =
+        request instanceof ShardRequest.Execute execute
+            && execute.call().statement().access() == Access.READ;
     StandingQueueLimit.Window window = limit.recordRequest();
     long sendNanos = Environment.getNanos();
     return reply.whenComplete(
         (value, _) ->
             limit.recordReply(
-                window, value instanceof ShardReply.Completed, Environment.getNanos() - sendNanos));
+                window,
+                value instanceof ShardReply.Completed,
+                isRead,
+                Environment.getNanos() - sendNanos));
   }
 
   boolean isDelayingRequests() {
@@ -74,7 +82,7 @@ final class AgentLoad {
   }
 
   /** Counts a request until its {@code reply} arrives. One request at a time is also timed. */
-  <T> CompletableFuture<T> trackRequest(CompletableFuture<T> reply) {
+  <T> CompletableFuture<T> trackRequest(ShardRequest request, CompletableFuture<T> reply) {
     limiter.recordStart(++pendingCount);
     boolean isSample = !sampling;
     if (isSample) {
@@ -82,7 +90,7 @@ final class AgentLoad {
       sampleStartNanos = Environment.getNanos();
     }
     stalls.recordRequest();
-    return (queueLimit == null ? reply : measureLatency(queueLimit, reply))
+    return (queueLimit == null ? reply : measureLatency(queueLimit, request, reply))
         .whenComplete(
             (_, _) -> {
               pendingCount--;

@@ -57,6 +57,7 @@ public final class ClientPools {
     private boolean isSlowWaiter;
     private boolean hasUsedShard;
     private boolean isClosed;
+    private boolean isExempt;
 
     private Member(Key key, Pool pool) {
       this.key = key;
@@ -78,6 +79,15 @@ public final class ClientPools {
           || pool.healthyShare < MIN_HEALTHY_SHARE;
     }
 
+    /** Keeps the rest of the statement, and of its transaction, from being rejected. */
+    public void exemptStatement() {
+      isExempt = true;
+    }
+
+    boolean isExempt() {
+      return isExempt;
+    }
+
     void recordRejection() {
       rejectionCount.increment();
     }
@@ -92,8 +102,12 @@ public final class ClientPools {
       }
     }
 
-    /** Writes no shared state while no statement of the proxy waits for a slow shard. */
-    public void finishStatement() {
+    /**
+     * A transaction that has used a shard stays exempt while {@code isInTransaction}. Writes no
+     * shared state while no statement of the proxy waits for a slow shard.
+     */
+    public void finishStatement(boolean isInTransaction) {
+      isExempt = isInTransaction && (isExempt || hasUsedShard);
       if (hasUsedShard && totalSlowWaiterCount.get() > 0) {
         double share = pool.healthyShare;
         pool.healthyShare = share + ((isSlowWaiter ? 0 : 1) - share) * SHARE_SMOOTHING_FACTOR;
@@ -109,7 +123,7 @@ public final class ClientPools {
     /** Must be called once. Later requests of the session do not count. */
     public void close() {
       isClosed = true;
-      finishStatement();
+      finishStatement(/* isInTransaction= */ false);
       poolsByKey.computeIfPresent(
           key, (_, current) -> current.sessionCount.decrementAndGet() == 0 ? null : current);
     }

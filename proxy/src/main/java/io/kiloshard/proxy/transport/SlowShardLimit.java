@@ -32,6 +32,9 @@ final class SlowShardLimit {
   }
 
   boolean admitsStatement(ClientPools.Member session, String agentName, AgentLoad load) {
+    if (session.isExempt()) {
+      return true;
+    }
     boolean isRejected;
     if (view.getSlowMachines().reasonsByAgent().containsKey(agentName)) {
       isRejected =

@@ -21,6 +21,9 @@ final class StandingQueueLimit {
   /** Fewer requests than this are late because they are large, as in a bulk load. */
   private static final int MIN_QUEUE_LENGTH = 32;
 
+  /** Late writes may be waiting for a row, so only late reads show a queue for the machine. */
+  private static final int MIN_LATE_READ_COUNT = 4;
+
   private static final int MIN_LIMIT = 4;
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
@@ -41,6 +44,8 @@ final class StandingQueueLimit {
 
   private int completedCount;
   private int lateCount;
+  private int readCount;
+  private int lateReadCount;
   private int lateWindowCount;
   private boolean hasRejected;
   private int limit = UNLIMITED;
@@ -63,11 +68,14 @@ final class StandingQueueLimit {
   }
 
   /** {@code isCompleted} is false for probes and refusals, which pass the queue. */
-  void recordReply(Window window, boolean isCompleted, long latencyNanos) {
+  void recordReply(Window window, boolean isCompleted, boolean isRead, long latencyNanos) {
     window.pendingCount--;
     if (isCompleted) {
       completedCount++;
-      lateCount += latencyNanos > LATE_NANOS ? 1 : 0;
+      boolean isLate = latencyNanos > LATE_NANOS;
+      lateCount += isLate ? 1 : 0;
+      readCount += isRead ? 1 : 0;
+      lateReadCount += isRead && isLate ? 1 : 0;
     }
   }
 
@@ -78,7 +86,8 @@ final class StandingQueueLimit {
     }
     boolean isLate =
         current.pendingCount + previous.pendingCount >= MIN_QUEUE_LENGTH
-            && completedCount > 0
+            && lateReadCount >= MIN_LATE_READ_COUNT
+            && 2 * lateReadCount >= readCount
             && 4 * lateCount >= 3 * completedCount;
     lateWindowCount = isLate ? lateWindowCount + 1 : 0;
     limit =
@@ -89,6 +98,8 @@ final class StandingQueueLimit {
     current = new Window(nowNanos);
     completedCount = 0;
     lateCount = 0;
+    readCount = 0;
+    lateReadCount = 0;
     hasRejected = false;
   }
 }

@@ -20,7 +20,7 @@ class ClientPoolsTest {
     List<ClientPools.Member> sessions = openSessions("shop", sessionCount);
 
     assertThat(startSlowWaits(sessions, /* hasHealthyTraffic= */ true)).isEqualTo(expectedCount);
-    sessions.forEach(ClientPools.Member::finishStatement);
+    sessions.forEach(session -> session.finishStatement(/* isInTransaction= */ false));
     assertThat(startSlowWaits(sessions, /* hasHealthyTraffic= */ true)).isEqualTo(expectedCount);
   }
 
@@ -52,7 +52,7 @@ class ClientPoolsTest {
     for (ClientPools.Member session : sessions) {
       for (int count = 0; hasHealthyTraffic && count < 20; count++) {
         session.recordRequest(/* isForSlowShard= */ false);
-        session.finishStatement();
+        session.finishStatement(/* isInTransaction= */ false);
       }
       if (session.permitsSlowWait(MIN_WAITER_COUNT)) {
         session.recordRequest(/* isForSlowShard= */ true);

@@ -16,6 +16,7 @@ class StandingQueueLimitTest {
   private long lastLatencyMillis;
   private int rejectedCount;
   private int completedCount;
+  private boolean isRead = true;
 
   @Test
   void overloadKeepsTheQueueShortAndTheAgentBusy() {
@@ -50,6 +51,15 @@ class StandingQueueLimitTest {
     assertThat(rejectedCount).isZero();
   }
 
+  @Test
+  void writesThatWaitForARowAreNoQueue() {
+    isRead = false;
+    runLoad(800, 1, 0);
+    runLoad(10_000, 1, 1);
+    assertThat(lastLatencyMillis).isEqualTo(800);
+    assertThat(rejectedCount).isZero();
+  }
+
   /** The two rates are those of arrivals and completions in each millisecond. */
   private void runLoad(int durationMillis, int arrivalRate, int capacity) {
     for (int millis = 0; millis < durationMillis; millis++) {
@@ -64,7 +74,8 @@ class StandingQueueLimitTest {
       for (int count = 0; count < capacity && !queue.isEmpty(); count++) {
         Request request = queue.remove();
         lastLatencyMillis = nowMillis - request.sendMillis();
-        limit.recordReply(request.window(), true, TimeUnit.MILLISECONDS.toNanos(lastLatencyMillis));
+        limit.recordReply(
+            request.window(), true, isRead, TimeUnit.MILLISECONDS.toNanos(lastLatencyMillis));
         completedCount++;
       }
     }

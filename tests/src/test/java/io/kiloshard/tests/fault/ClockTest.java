@@ -122,6 +122,20 @@ class ClockTest {
   }
 
   @Test
+  void aFrozenProxyExpiresNoStatementEarly() throws SQLException {
+    try (Connection connection = cluster.openConnection(0)) {
+      Sql.executeSql(
+          connection, "CREATE TABLE visits (id int PRIMARY KEY) WITH (shard_key = 'id')");
+      Sql.executeSql(connection, "INSERT INTO visits VALUES (1)", "SET statement_timeout = '20s'");
+      Sql.executeSql(connection, "INSERT INTO visits VALUES (2)");
+      ClockFaults.open(cluster.getConfig(), "proxy-0").freezeCounter(Duration.ofSeconds(30));
+      Sql.executeSql(connection, "INSERT INTO visits VALUES (3)");
+
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM visits")).isEqualTo(3);
+    }
+  }
+
+  @Test
   void writesContinueWithoutSourcesAndTheClockResumesAboveThem() throws Exception {
     long firstVersion = writeAlternately();
     for (String source : SOURCES) {

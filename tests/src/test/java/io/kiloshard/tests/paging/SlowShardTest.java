@@ -10,6 +10,8 @@ import io.kiloshard.core.testing.Polling;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.io.Writer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -20,9 +22,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.postgresql.PGConnection;
 
 /** The controller is stopped, so that the tests decide which machine counts as slow. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -42,10 +47,11 @@ class SlowShardTest {
           .start();
   private final MetadataStore metadata = MetadataStore.connect(cluster.getConfig());
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final String slowAgent = cluster.getConfig().getNode("shard-1").agent();
   private final Connection connection = cluster.openConnection();
-  private final long healthyBuyer;
-  private final long slowBuyer;
+  private final List<List<String>> buyersByShard;
+  private String slowAgent = "";
+  private long healthyBuyer;
+  private long slowBuyer;
 
   SlowShardTest() throws SQLException {
     Sql.executeSql(
@@ -55,11 +61,21 @@ class SlowShardTest {
         "INSERT INTO orders SELECT n, n, n % "
             + MERCHANT_COUNT
             + " FROM generate_series(1, 400) n");
-    List<List<String>> buyers = cluster.queryShards("SELECT min(buyer) FROM public.orders");
-    healthyBuyer = Long.parseLong(buyers.get(0).getFirst());
-    slowBuyer = Long.parseLong(buyers.get(1).getFirst());
+    buyersByShard = cluster.queryShards("SELECT min(buyer) FROM public.orders");
     cluster.stopNode("controller-0");
     metadata.createRecord(SlowMachines.PATH, SlowMachines.NONE);
+  }
+
+  @BeforeEach
+  void resetSlowShard() {
+    selectSlowShard(1);
+  }
+
+  /** Shard 0 is the home shard, which gets the first request of DDL. */
+  private void selectSlowShard(int shardIndex) {
+    slowAgent = cluster.getConfig().getNode("shard-" + shardIndex).agent();
+    slowBuyer = Long.parseLong(buyersByShard.get(shardIndex).getFirst());
+    healthyBuyer = Long.parseLong(buyersByShard.get(1 - shardIndex).getFirst());
   }
 
   @AfterAll
@@ -96,8 +112,71 @@ class SlowShardTest {
     assertThat(sqlStates.subList(POOL_SIZE / 2, POOL_SIZE)).containsOnly(SqlState.OVERLOADED);
   }
 
-  /** Sends one read for the paused shard on each connection, and returns their SQLSTATEs. */
+  @Test
+  void readOnlyTransactionThatHasBegunIsNotRejected() throws Exception {
+    assertThat(
+            fillPoolDuringPause(
+                true,
+                member -> {
+                  member.setAutoCommit(false);
+                  readBuyer(member, healthyBuyer);
+                  readSlowBuyer(member);
+                }))
+        .containsOnly(SUCCESS);
+  }
+
+  @Test
+  void copyIsNotRejected() throws Exception {
+    selectSlowShard(0);
+    assertThat(
+            fillPoolDuringPause(
+                true,
+                member ->
+                    member
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyOut("COPY orders TO STDOUT", Writer.nullWriter())))
+        .containsOnly(SUCCESS);
+  }
+
+  @Test
+  void schemaChangeIsNotRejected() throws Exception {
+    selectSlowShard(0);
+    assertThat(
+            fillPoolDuringPause(
+                true,
+                member ->
+                    Sql.executeSql(
+                        member, "CREATE TABLE notes (id int PRIMARY KEY) WITH (shard_key = 'id')")))
+        .containsOnly(SUCCESS);
+  }
+
+  @Test
+  void holderOfAnAdvisoryLockIsNotRejected() throws Exception {
+    assertThat(
+            fillPoolDuringPause(
+                true,
+                member -> {
+                  Sql.executeSql(member, "SELECT pg_advisory_lock(1)");
+                  readSlowBuyer(member);
+                }))
+        .containsOnly(SUCCESS);
+  }
+
+  private interface Work {
+    void run(Connection member) throws SQLException, IOException;
+  }
+
   private List<String> fillPoolDuringPause(boolean isSlow) throws Exception {
+    return fillPoolDuringPause(isSlow, null);
+  }
+
+  /**
+   * Sends one read for the paused shard on each connection, and returns their SQLSTATEs. With
+   * {@code lastWork}, it returns only the SQLSTATE of that, which replaces the last read.
+   */
+  private List<String> fillPoolDuringPause(boolean isSlow, @Nullable Work lastWork)
+      throws Exception {
     setSlow(isSlow);
     waitForPlacement(isSlow);
     var properties = new Properties();
@@ -116,9 +195,12 @@ class SlowShardTest {
         for (int count = 0; count < 20; count++) {
           assertThat(readBuyer(member, healthyBuyer)).isEqualTo(SUCCESS);
         }
-        reads.add(executor.submit(() -> readBuyer(member, slowBuyer)));
+        Work work =
+            lastWork != null && member.equals(pool.getLast()) ? lastWork : this::readSlowBuyer;
+        reads.add(executor.submit(() -> runWork(member, work)));
         Thread.sleep(50);
       }
+      Thread.sleep(lastWork == null ? 0 : 300);
     } finally {
       cluster.resumeNode(slowAgent);
     }
@@ -127,7 +209,11 @@ class SlowShardTest {
       sqlStates.add(reads.get(index).get());
       pool.get(index).close();
     }
-    return sqlStates;
+    if (lastWork == null) {
+      return sqlStates;
+    }
+    assertThat(sqlStates.get(POOL_SIZE - 2)).isEqualTo(SqlState.OVERLOADED);
+    return List.of(sqlStates.getLast());
   }
 
   @Test
@@ -196,9 +282,18 @@ class SlowShardTest {
         "SELECT id FROM orders WHERE merchant = " + merchant + " ORDER BY id DESC LIMIT 1");
   }
 
-  private static String readBuyer(Connection member, long buyer) {
+  private void readSlowBuyer(Connection member) throws SQLException {
+    Sql.queryLong(member, "SELECT count(*) FROM orders WHERE buyer = " + slowBuyer);
+  }
+
+  private static String readBuyer(Connection member, long buyer) throws IOException {
+    return runWork(
+        member, _ -> Sql.queryLong(member, "SELECT count(*) FROM orders WHERE buyer = " + buyer));
+  }
+
+  private static String runWork(Connection member, Work work) throws IOException {
     try {
-      Sql.queryLong(member, "SELECT count(*) FROM orders WHERE buyer = " + buyer);
+      work.run(member);
       return SUCCESS;
     } catch (SQLException e) {
       return e.getSQLState();
