@@ -275,10 +275,7 @@ public final class ClientStatement {
           SqlState.READ_ONLY_TRANSACTION,
           "cannot execute a schema statement in a read-only transaction");
     }
-    // Applications retry neither migrations nor loads, and a rejected unlock would leak its lock.
-    if (text.isDdl() || text.isCopy() || session.getAdvisoryLocks().hasHeldLock()) {
-      session.getGateway().exemptFromSlowShardLimit();
-    }
+    session.exemptIfCritical(text);
     return text.isDdl()
         ? session.getPortals().prepareForDdl().thenCompose(_ -> runPlan(session, parameters))
         : runPlan(session, parameters);

@@ -102,6 +102,7 @@ public final class Session implements QueryContext {
   /** Plans one statement. A zero in {@code declaredTypes} leaves that type to be inferred. */
   public CompletableFuture<ClientStatement> prepareStatement(
       StatementText text, int[] declaredTypes) {
+    exemptIfCritical(text);
     var statement = new ClientStatement(text, declaredTypes);
     transaction.checkStatementAllowed(text);
     return runStatement(() -> statement.refreshPlan(this)).thenApply(_ -> statement);
@@ -370,6 +371,13 @@ public final class Session implements QueryContext {
    */
   <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
     return advisoryLocks.runIfLocksHeld(() -> gateway.runStatement(() -> startAttempt(attempt)));
+  }
+
+  /** Applications retry neither migrations nor loads, and a rejected unlock would leak its lock. */
+  void exemptIfCritical(StatementText text) {
+    if (text.isDdl() || text.isCopy() || advisoryLocks.hasHeldLock()) {
+      gateway.exemptFromSlowShardLimit();
+    }
   }
 
   private CompletableFuture<?> prepareCommit() {

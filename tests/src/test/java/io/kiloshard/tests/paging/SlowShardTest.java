@@ -173,7 +173,7 @@ class SlowShardTest {
 
   /**
    * Sends one read for the paused shard on each connection, and returns their SQLSTATEs. With
-   * {@code lastWork}, it returns only the SQLSTATE of that, which replaces the last read.
+   * {@code lastWork}, it returns only the SQLSTATE of that, which follows the first rejected read.
    */
   private List<String> fillPoolDuringPause(boolean isSlow, @Nullable Work lastWork)
       throws Exception {
@@ -189,30 +189,33 @@ class SlowShardTest {
       assertThat(readBuyer(pool.getLast(), slowBuyer)).isEqualTo(SUCCESS);
     }
     var reads = new ArrayList<Future<String>>();
+    List<Connection> readers = lastWork == null ? pool : pool.subList(0, POOL_SIZE / 2 + 2);
     cluster.pauseNode(slowAgent);
     try {
-      for (Connection member : pool) {
+      for (Connection member : readers) {
         for (int count = 0; count < 20; count++) {
           assertThat(readBuyer(member, healthyBuyer)).isEqualTo(SUCCESS);
         }
         Work work =
-            lastWork != null && member.equals(pool.getLast()) ? lastWork : this::readSlowBuyer;
+            lastWork != null && member.equals(readers.getLast()) ? lastWork : this::readSlowBuyer;
         reads.add(executor.submit(() -> runWork(member, work)));
         Thread.sleep(50);
       }
-      Thread.sleep(lastWork == null ? 0 : 300);
+      Thread.sleep(lastWork == null ? 0 : 200);
     } finally {
       cluster.resumeNode(slowAgent);
     }
     var sqlStates = new ArrayList<String>();
-    for (int index = 0; index < POOL_SIZE; index++) {
-      sqlStates.add(reads.get(index).get());
-      pool.get(index).close();
+    for (Future<String> read : reads) {
+      sqlStates.add(read.get());
+    }
+    for (Connection member : pool) {
+      member.close();
     }
     if (lastWork == null) {
       return sqlStates;
     }
-    assertThat(sqlStates.get(POOL_SIZE - 2)).isEqualTo(SqlState.OVERLOADED);
+    assertThat(sqlStates.get(POOL_SIZE / 2)).isEqualTo(SqlState.OVERLOADED);
     return List.of(sqlStates.getLast());
   }
 
