@@ -39,6 +39,29 @@ The copy includes the WAL segments that precede a new standby's base backup, and
 
 `hot_standby_feedback` is the documented way to protect a standby's slot. It also reports the standby's `xmin` only every 10 s, which would delay the pruning of hot rows. The primary's slot follows the standbys' by one round instead.
 
+## Measurements
+
+Commit 39ea69cd, `benchmarks/change-stream --warm-up 22 --short-warm-up 2 --duration 9 with without backlog without rows`: 64 shards, 2 million orders, 32 cores shared with the generator and the consumer.
+The physical host was oversubscribed: the virtual CPUs waited 482 s in the second run and 100 s in the third, and the JVMs were still warming up. The first run ended in its load or warm-up with exit code 1.
+The script did not print that report, so the cause is unknown; it now does.
+
+| Phase, in order | Second run | Third run | Target |
+|---|--:|--:|--:|
+| Main job with a consumer, operations/s | 50,512 | 80,453 | |
+| Its lag, p50 and p99 in ms | 216, 518 | 154, 413 | p99 under 500 |
+| Main job without a slot | 76,182 | 50,425 | |
+| Main job with a stalled consumer | 63,745 | 92,754 | |
+| Reading that backlog, changes/s | 249,571 | 372,140 | 120,000 |
+| Main job without a slot | 87,445 | 109,757 | |
+| Inserts of 50 rows, offered at 150,000 rows/s: changes/s received | 138,674 | 144,259 | 120,000 |
+| Their lag, p50 and p99 in ms | 97, 648 | 87, 422 | |
+
+The rate is met, and the lag in one run of two. **The cost misses its target of 10%:** a slot took 15 to 27% off the rate, against the neighbouring phases without one. One phase without a slot, at 50,425, is an outlier and left out of that range.
+
+With 16 shards at a fixed 20,000 operations/s, of about 240 µs for each operation, PostgreSQL's decoding took 18 to 22, and the log's statements 5. Half of the decoding is in the kernel: the WAL sender wakes for each flush, and sends
+each message with its own system call, over TCP. About a tenth was a keepalive after each flush, which the agent now suppresses by reporting a high written position; that gain was not measured by itself.
+Not tried: a Unix socket for decoding, one commit for a chunk and the next watermark, serving the newest chunks from the agent's memory, and a longer interval.
+
 ## Tests
 
 `StreamSimulationTest` runs the sequencer and the merger over 300 seeds, and fails without each of six rules. Its first run found that two transactions with one timestamp, committed in
