@@ -37,15 +37,8 @@ final class MaterializedViewCommands {
   private CompletableFuture<Result> execute(Command.MaterializedViewCommand command) {
     session.setChangingMaterializedView(true);
     return statements
-        .testCondition("current_user = 'kiloshard'")
-        .thenCompose(
-            isOwner -> {
-              if (!isOwner) {
-                throw new SqlException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "only a migration user, in the role kiloshard, may create, refresh or change a materialized view");
-              }
-              return switch (command) {
+        .requireOwner("create, refresh or change a materialized view")
+.thenCompose(_ -> switch (command) {
                 case Command.CreateMaterializedView(Command.CreateRelation table) ->
                     RelationCommands.runIfAbsent(
                         session,
@@ -55,8 +48,7 @@ final class MaterializedViewCommands {
                         () -> createView(table));
                 case Command.RefreshMaterializedView refresh -> refreshView(refresh);
                 case Command.ChangeMaterializedViews change -> changeViews(change);
-              };
-            })
+              })
         .whenComplete((_, _) -> session.setChangingMaterializedView(false));
   }
 

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Parameters;
@@ -37,6 +38,19 @@ record NestedStatements(Session session) {
             failure -> {
               SqlException error = SqlException.from(failure);
               throw error.getFields().containsKey('P') ? error.withoutPosition() : error;
+            });
+  }
+
+  /** Fails with 42501 unless the current role may change the schema, as {@code action} needs. */
+  CompletableFuture<Void> requireOwner(String action) {
+    return testCondition("current_user = 'kiloshard'")
+        .thenAccept(
+            isOwner -> {
+              if (!isOwner) {
+                throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "only a migration user, in the role kiloshard, may " + action);
+              }
             });
   }
 

@@ -77,16 +77,8 @@ final class TemporaryRelations {
 
   private static CompletableFuture<Void> createSchema(NestedStatements statements, String schema) {
     return statements
-        .testCondition("current_user = 'kiloshard'")
-        .thenCompose(
-            isOwner -> {
-              if (!isOwner) {
-                throw new SqlException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "only a migration user, in the role kiloshard, may create temporary relations");
-              }
-              return statements.execute("CREATE SCHEMA " + schema);
-            })
+        .requireOwner("create temporary relations")
+.thenCompose(_ -> statements.execute("CREATE SCHEMA " + schema))
         .thenCompose(
             _ -> statements.execute("REVOKE ALL ON SCHEMA " + schema + " FROM kiloshard_read_only"))
         .thenRun(() -> {});

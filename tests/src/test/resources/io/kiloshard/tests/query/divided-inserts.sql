@@ -22,7 +22,8 @@ SELECT * FROM signups ORDER BY 1
 -- An AFTER trigger sees the whole statement.
 CREATE TABLE lines (buyer_id bigint, line int, next_line int, PRIMARY KEY (buyer_id, line), FOREIGN KEY (buyer_id, next_line) REFERENCES lines) WITH (shard_key = 'buyer_id')
 CREATE TABLE totals (buyer_id bigint, line_count bigint) WITH (shard_key = 'buyer_id')
-REFUSED INSERT INTO lines SELECT 1, n, CASE WHEN n = 1 THEN 6000 END FROM generate_series(1, 6000) n
+REFUSED INSERT INTO lines SELECT 1, n, CASE WHEN n = 1 THEN 6000 END FROM generate_series(1, 6000) n ON CONFLICT DO NOTHING
+REFUSED INSERT INTO lines SELECT 1, n, CASE WHEN n = 1 THEN 33000 END FROM generate_series(1, 33000) n
 CREATE FUNCTION store_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO totals VALUES (NEW.buyer_id, 0); RETURN NULL; END $$
 CREATE TRIGGER store_total AFTER INSERT ON lines FOR EACH ROW WHEN (NEW.line = 1) EXECUTE FUNCTION store_total()
 INSERT INTO lines SELECT 2, n, NULL FROM generate_series(1, 6000) n
@@ -47,7 +48,8 @@ CREATE TABLE postings (id bigint, amount int, a int, b int, c int, d int, e int,
 CREATE FUNCTION total_postings() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE ledgers SET total = (SELECT sum(amount) FROM postings WHERE id = NEW.id) WHERE id = NEW.id; RETURN NULL; END $$
 CREATE TRIGGER total_postings AFTER INSERT ON postings FOR EACH ROW EXECUTE FUNCTION total_postings()
 INSERT INTO ledgers VALUES (1, 0)
-REFUSED INSERT INTO postings SELECT 1, sign(n - 600.5), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0 FROM generate_series(1, 1200) n
+REFUSED INSERT INTO postings SELECT 1, sign(n - 600.5), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0 FROM generate_series(1, 1200) n ON CONFLICT DO NOTHING
+REFUSED INSERT INTO postings SELECT 1, sign(n - 16500.5), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0 FROM generate_series(1, 33000) n
 -- Ordinary triggers and CHECKs allow a conflict with a row of another shard key.
 CREATE TABLE profiles (id bigserial PRIMARY KEY, email text UNIQUE, name text, revision int, slug text) WITH (shard_key = 'id')
 CREATE TABLE accounts (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), email text UNIQUE, referrer uuid, slug text, CHECK (referrer <> id)) WITH (shard_key = 'id')
