@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.postgres.ShardLocales;
@@ -62,7 +63,9 @@ public final class ShardLauncher {
                   : ShardLocales.findClusterLocale(config, missingNodes))
               .orElse(DatabaseLocale.DEFAULT);
       installation.executeOffline(
-          template, "DROP DATABASE postgres\n" + locale.formatCreateDatabase(DATABASE_NAME));
+          template,
+          config.getInt(Setting.SHARD_MAX_CONNECTIONS),
+          "DROP DATABASE postgres\n" + locale.formatCreateDatabase(DATABASE_NAME));
       // Each copy syncs a thousand files. Concurrent ones would delay a running cluster's commits.
       StreamSupport.stream(missingNodes.spliterator(), /* parallel= */ isNewCluster)
           .forEach(node -> copyTemplate(template, config.getNodeDirectory(node.name())));

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /**
@@ -42,6 +43,8 @@ final class FailoverSimulation {
   ShardInfo publishedShard = ShardInfo.createInitial(0, "replica-0", "identity", List.of());
   int removalCount;
   ShardHealth health = ShardHealth.UNKNOWN;
+  CompletableFuture<Boolean> drainReply = CompletableFuture.completedFuture(true);
+  int drainRequestCount;
 
   final List<SimulatedController> controllers = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
