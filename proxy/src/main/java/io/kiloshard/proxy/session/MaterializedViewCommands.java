@@ -38,17 +38,19 @@ final class MaterializedViewCommands {
     session.setChangingMaterializedView(true);
     return statements
         .requireOwner("create, refresh or change a materialized view")
-.thenCompose(_ -> switch (command) {
-                case Command.CreateMaterializedView(Command.CreateRelation table) ->
-                    RelationCommands.runIfAbsent(
-                        session,
-                        table.name(),
-                        table.ifNotExists(),
-                        "CREATE MATERIALIZED VIEW",
-                        () -> createView(table));
-                case Command.RefreshMaterializedView refresh -> refreshView(refresh);
-                case Command.ChangeMaterializedViews change -> changeViews(change);
-              })
+        .thenCompose(
+            _ ->
+                switch (command) {
+                  case Command.CreateMaterializedView(Command.CreateRelation table) ->
+                      RelationCommands.runIfAbsent(
+                          session,
+                          table.name(),
+                          table.ifNotExists(),
+                          "CREATE MATERIALIZED VIEW",
+                          () -> createView(table));
+                  case Command.RefreshMaterializedView refresh -> refreshView(refresh);
+                  case Command.ChangeMaterializedViews change -> changeViews(change);
+                })
         .whenComplete((_, _) -> session.setChangingMaterializedView(false));
   }
 

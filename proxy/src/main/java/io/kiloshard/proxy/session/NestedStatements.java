@@ -2,9 +2,9 @@ package io.kiloshard.proxy.session;
 
 import static java.util.stream.Collectors.joining;
 
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.transport.Futures;

@@ -78,7 +78,7 @@ final class TemporaryRelations {
   private static CompletableFuture<Void> createSchema(NestedStatements statements, String schema) {
     return statements
         .requireOwner("create temporary relations")
-.thenCompose(_ -> statements.execute("CREATE SCHEMA " + schema))
+        .thenCompose(_ -> statements.execute("CREATE SCHEMA " + schema))
         .thenCompose(
             _ -> statements.execute("REVOKE ALL ON SCHEMA " + schema + " FROM kiloshard_read_only"))
         .thenRun(() -> {});
