@@ -70,3 +70,19 @@ In `tenth-speed+standbys` it was never released. Commits of the two shards with 
 - `bin/verify` with the faults `slow` and `move`, 4 agents and standbys: 419,717 operations, 25 faults, no violation.
 - A run with `slow` alone: 209,850 operations, 16 faults, no violation. Its three switchovers were all refused by the drain, so the checker has not yet seen one complete.
 - The disk and network probes have not met a real fault.
+
+## Defects that independent tests found
+
+| Defect | Before | Change | After |
+|---|---|---|---|
+| The drain ran in the replicator's round. A slow machine that turned silent during it was replaced only once the call had failed | Election 2.8 s after the silence | The drain runs in the background | 0.8 s |
+| The primary was stopped although its successor had been lost during the drain, and the shard then waited for that node | Found by reading | The successor is chosen from the probe that follows the drain | `SlowReplicaTest` |
+| With a session-level advisory lock, every attempt stalled new transactions and failed | 5.3 and 4.7 s | The agent declines while a transaction is older than 10 s, and is asked again each second | LOCK_RESULT |
+| A proxy closed its connection to the former primary's agent after 300 ms of silence, so a write that the drained shard would have refused got `08007` | `ShardClientTest` | It waits for the failover timeout, after which a failover would give that error too | No error |
+| A slow standby stayed out beside a standby whose agent was down, so neither could take over | Found by reading | Such a standby does not count | `SlowReplicaTest` |
+
+A limit of 4 s for the transaction's age, the drain's timeout, was rejected: the verdict takes that long, so the transactions of a backlog can have that age.
+
+With the history checker's load, bucket moves, and a machine stopped for about 85% of the time, two of three drains ended in a switchover. No answer was wrong among 24,367 operations.
+326 statements got `53300`. Around the failed drain, while a bucket moved, three transactions got a `40001` whose cause was not established.
+With 465 clients, 150 of them pipelined, none of 68,202 writes was lost, repeated, reordered, or applied after an error.

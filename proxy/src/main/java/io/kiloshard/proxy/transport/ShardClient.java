@@ -355,11 +355,11 @@ public final class ShardClient implements ShardTransport {
         scheduleSilenceCheck();
         skipSilentAgents();
       }
-      int usedIndex = continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
+      int usedIndex = RequestKinds.continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
       if (!agents.get(usedIndex).equals(primaryAgent)) {
         triedStandbyIndexes.set(usedIndex);
       }
-      if (agents.size() > 1 && abortsWork(request)) {
+      if (agents.size() > 1 && RequestKinds.abortsWork(request)) {
         // These are never retried, and the work to abort may be in flight to any of the agents.
         AgentConnection usedAgent = agents.get(usedIndex);
         agents.stream()
@@ -368,9 +368,19 @@ public final class ShardClient implements ShardTransport {
       }
       CompletableFuture<ShardReply> reply = agents.get(usedIndex).sendRequest(request);
       // An agent answers these two even while its shard is down.
-      return request instanceof ShardRequest.GetTopology || request instanceof ShardRequest.Cancel
-          ? reply
-          : reply.thenApply(received -> recordReply(usedIndex, received));
+      return switch (request) {
+        case ShardRequest.Cancel _ -> reply;
+        case ShardRequest.GetTopology _ -> reply.thenApply(received -> skipRefusingAgent(usedIndex, received));
+        default -> reply.thenApply(received -> recordReply(usedIndex, received));
+      };
+    }
+
+    /** A starting proxy sends only topology requests, and these must reach the primary's agent. */
+    private ShardReply skipRefusingAgent(int usedIndex, ShardReply reply) {
+      if (reply instanceof ShardReply.NotExecuted) {
+        agentIndex = (usedIndex + 1) % agents.size();
+      }
+      return reply;
     }
 
     String getAgentName() {
@@ -464,32 +474,6 @@ public final class ShardClient implements ShardTransport {
       }
       return reply;
     }
-  }
-
-  private static boolean continuesOpenTransaction(ShardRequest request) {
-    return switch (request) {
-      case ShardRequest.Execute execute ->
-          execute.transaction() != null && !execute.transaction().mayBegin();
-      case ShardRequest.Fetch _,
-          ShardRequest.ClosePortal _,
-          ShardRequest.AwaitSnapshot _,
-          TakeCut _ ->
-          true;
-      case ShardRequest.End end ->
-          switch (end.step()) {
-            case LOCK_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK, WITHDRAW ->
-                true;
-            // Prepared transactions and decisions survive a change of primary.
-            case COMMIT_PREPARED, ROLLBACK_PREPARED, RESOLVE -> false;
-          };
-      default -> false;
-    };
-  }
-
-  private static boolean abortsWork(ShardRequest request) {
-    return request instanceof ShardRequest.Cancel
-        || request instanceof ReleaseCut
-        || request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.ROLLBACK;
   }
 
   private AgentConnection getConnection(LoopAddress address) {

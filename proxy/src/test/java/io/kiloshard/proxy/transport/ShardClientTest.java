@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.core.testing.TestPostgres.CLUSTER_SECRET;
 import static io.kiloshard.core.testing.TestPostgres.HOST;
@@ -115,6 +116,28 @@ class ShardClientTest {
 
       loop.execute(replySender.get());
       assertThat(reply.get()).isInstanceOf(ShardReply.NotExecuted.class);
+    }
+  }
+
+  @Test
+  void asksThePrimaryForTheCatalogAfterAStandbyHasRefused() throws Exception {
+    var requestCount = new AtomicInteger();
+    try (RpcServer primary =
+            startServer(
+                peer ->
+                    (_, requestId, _) -> {
+                      requestCount.incrementAndGet();
+                      sendRefusal(peer, requestId);
+                    });
+        RpcServer standby = startServer(ShardClientTest::createRefusingHandler)) {
+      var view = new ClusterView(ClusterClock.createAbsent(), createReplicatedConfig(primary, standby));
+      var client = new ShardClient(loop, view, SECURITY);
+      // The standby's agent gets the next request.
+      loop.submit(() -> client.sendRequest(REQUEST)).get().get();
+
+      var _ = client.loadCatalog();
+
+      waitUntil("the primary's agent is asked repeatedly", () -> requestCount.get() > 5);
     }
   }
 

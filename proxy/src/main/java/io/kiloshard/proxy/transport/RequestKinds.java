@@ -1,0 +1,36 @@
+package io.kiloshard.proxy.transport;
+
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
+import io.kiloshard.core.shard.ShardRequest.TakeCut;
+
+/** The properties of a request that decide which of a replicated shard's agents get it. */
+final class RequestKinds {
+  private RequestKinds() {}
+
+  static boolean continuesOpenTransaction(ShardRequest request) {
+    return switch (request) {
+      case ShardRequest.Execute execute ->
+          execute.transaction() != null && !execute.transaction().mayBegin();
+      case ShardRequest.Fetch _,
+          ShardRequest.ClosePortal _,
+          ShardRequest.AwaitSnapshot _,
+          TakeCut _ ->
+          true;
+      case ShardRequest.End end ->
+          switch (end.step()) {
+            case LOCK_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK, WITHDRAW ->
+                true;
+            // Prepared transactions and decisions survive a change of primary.
+            case COMMIT_PREPARED, ROLLBACK_PREPARED, RESOLVE -> false;
+          };
+      default -> false;
+    };
+  }
+
+  static boolean abortsWork(ShardRequest request) {
+    return request instanceof ShardRequest.Cancel
+        || request instanceof ReleaseCut
+        || request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.ROLLBACK;
+  }
+}
