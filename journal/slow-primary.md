@@ -69,7 +69,7 @@ In `tenth-speed+standbys` it was never released. Commits of the two shards with 
 - Ten busy loops on the one CPU of a primary's machine gave the reason `cpu` after 4 s. With 900 clients that waited for a slow only standby, it was released about 2 s after the backlog began.
 - `bin/verify` with the faults `slow` and `move`, 4 agents and standbys: 419,717 operations, 25 faults, no violation.
 - A run with `slow` alone: 209,850 operations, 16 faults, no violation. Its three switchovers were all refused by the drain, so the checker has not yet seen one complete.
-- The disk and network probes have not met a real fault.
+- A file system that was frozen for 150 ms of every 160 gave the reason `disk` after about 5 s, and a switchover without an error. The network probe has not met a real fault.
 
 ## Defects that independent tests found
 
@@ -77,7 +77,7 @@ In `tenth-speed+standbys` it was never released. Commits of the two shards with 
 |---|---|---|---|
 | The drain ran in the replicator's round. A slow machine that turned silent during it was replaced only once the call had failed | Election 2.8 s after the silence | The drain runs in the background | 0.8 s |
 | The primary was stopped although its successor had been lost during the drain, and the shard then waited for that node | Found by reading | The successor is chosen from the probe that follows the drain | `SlowReplicaTest` |
-| With a session-level advisory lock, every attempt stalled new transactions and failed | 5.3 and 4.7 s | The agent declines while a transaction is older than 10 s, and is asked again each second | LOCK_RESULT |
+| With a session-level advisory lock, every attempt stalled new transactions and failed | 5.3 and 4.7 s | The agent declines while a transaction is older than 10 s, and is asked again each second | Only a younger lock costs one stall. The switchover followed the unlock within 2 s |
 | A proxy closed its connection to the former primary's agent after 300 ms of silence, so a write that the drained shard would have refused got `08007` | `ShardClientTest` | It waits for the failover timeout, after which a failover would give that error too | No error |
 | A slow standby stayed out beside a standby whose agent was down, so neither could take over | Found by reading | Such a standby does not count | `SlowReplicaTest` |
 
