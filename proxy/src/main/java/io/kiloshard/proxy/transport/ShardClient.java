@@ -13,8 +13,6 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
-import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
-import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.BitSet;
@@ -355,7 +353,8 @@ public final class ShardClient implements ShardTransport {
         scheduleSilenceCheck();
         skipSilentAgents();
       }
-      int usedIndex = RequestKinds.continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
+      int usedIndex =
+          RequestKinds.continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
       if (!agents.get(usedIndex).equals(primaryAgent)) {
         triedStandbyIndexes.set(usedIndex);
       }
@@ -370,7 +369,8 @@ public final class ShardClient implements ShardTransport {
       // An agent answers these two even while its shard is down.
       return switch (request) {
         case ShardRequest.Cancel _ -> reply;
-        case ShardRequest.GetTopology _ -> reply.thenApply(received -> skipRefusingAgent(usedIndex, received));
+        case ShardRequest.GetTopology _ ->
+            reply.thenApply(received -> skipRefusingAgent(usedIndex, received));
         default -> reply.thenApply(received -> recordReply(usedIndex, received));
       };
     }

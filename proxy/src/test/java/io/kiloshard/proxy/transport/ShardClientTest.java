@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transport;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.core.testing.TestPostgres.CLUSTER_SECRET;
 import static io.kiloshard.core.testing.TestPostgres.HOST;
@@ -36,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -130,7 +130,8 @@ class ShardClientTest {
                       sendRefusal(peer, requestId);
                     });
         RpcServer standby = startServer(ShardClientTest::createRefusingHandler)) {
-      var view = new ClusterView(ClusterClock.createAbsent(), createReplicatedConfig(primary, standby));
+      var view =
+          new ClusterView(ClusterClock.createAbsent(), createReplicatedConfig(primary, standby));
       var client = new ShardClient(loop, view, SECURITY);
       // The standby's agent gets the next request.
       loop.submit(() -> client.sendRequest(REQUEST)).get().get();
