@@ -51,6 +51,7 @@ A name has room for about 11 keys or 48 buckets, where the locks held 16 keys an
 
 The empty parts were meant for updates by a column that does not route. That guess was wrong: such a plan already locates its row first, and gained nothing.
 The first test passed without the change for the same reason. Ranges, lists of keys and misses by key do gain. A part still prepares if a trigger, function or subquery may have written or locked something.
+The first version missed two locks behind a count of 0: a row that a BEFORE trigger skips, and one that OFFSET discards.
 
 ## Result
 

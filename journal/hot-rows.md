@@ -102,4 +102,8 @@ but it knows that statement. While one first statement has more than half of a q
 | The hot row's rate | 534; 737; 666 | 716; 581; 653 |
 
 Transactions with the same first statement as the waiters still queue behind them, even if they would use another row. So do those that need one of the application's own connections.
+
+The first version had no limit on overtaking. With 30 idle transactions of one statement and 60 busy connections of another, a 31st of the first kind timed out after 15 s, while 6,600 others had passed.
+The oldest waiter is therefore served after 32 others. The table above was measured without that limit.
+
 Round-robin among the statements was not built: it would limit the others to the hot row's rate.

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The leases and the waiters of one {@link BackendPool.Purpose}. Confined to the event loop. */
 final class Quota {
+  /** The first waiter is served after this many leases of later ones, whatever its group holds. */
+  private static final int MAX_OVERTAKE_COUNT = 32;
+
   /**
    * A request for a lease.
    *
@@ -36,6 +39,7 @@ final class Quota {
   long lastEndNanos = Environment.getNanos();
 
   private final LeaseShares shares = new LeaseShares();
+  private int overtakeCount;
 
   Quota(int limit, AtomicInteger sharedCount) {
     this(limit, sharedCount, limit);
@@ -49,10 +53,13 @@ final class Quota {
 
   /** Returns the waiter whose turn it is. There must be one. */
   Waiter selectWaiter() {
-    return shares.selectWaiter(waiters, Waiter::group);
+    return overtakeCount >= MAX_OVERTAKE_COUNT
+        ? waiters.element()
+        : shares.selectWaiter(waiters, Waiter::group);
   }
 
   void addLease(Waiter waiter, Backend backend) {
+    overtakeCount = waiter.equals(waiters.peek()) ? 0 : overtakeCount + 1;
     waiters.remove(waiter);
     shares.addLease(backend, waiter.group());
     sharedCount.incrementAndGet();

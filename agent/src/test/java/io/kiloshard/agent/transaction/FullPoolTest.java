@@ -109,6 +109,26 @@ class FullPoolTest extends AgentFixture {
   }
 
   @Test
+  void continuousQueueOfOtherTransactionsDoesNotStarveThoseThatFillThePool() {
+    proxy.queryId = QueryIds.createSessionId();
+    CompletableFuture<ShardReply> queued =
+        proxy.sendStatement(createTransaction(), Access.BATCHED_WRITE, "SELECT 1");
+    Participation previous = holders.getFirst();
+    for (int index = 0; index < 100 && !queued.isDone(); index++) {
+      proxy.queryId = QueryIds.createSessionId();
+      Participation other = createTransaction();
+      CompletableFuture<ShardReply> reply = proxy.sendStatement(other, Access.WRITE, "SELECT 7");
+      assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+      proxy.runStep(previous, Step.ROLLBACK);
+      CompletableFuture.anyOf(queued, reply).join();
+      previous = other;
+    }
+
+    assertThat(queued).isDone();
+    assertThat(awaitText(queued)).isEqualTo("1");
+  }
+
+  @Test
   void deadlockThroughThePoolIsFoundBehindALongQueue() {
     long holderQueryId = proxy.queryId;
     assertThat(proxy.runWrite(createSecondPart(), "SELECT 1")).isEqualTo("1");
