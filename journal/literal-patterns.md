@@ -49,12 +49,13 @@ if the transaction has written, and an error selects the client's text. Only lis
 
 The two statements above now reach 57,800 to 67,400 and 59,100 to 63,700 a second, in two runs each.
 
-A comparison of 120 statement shapes with one PostgreSQL found two forms whose result changed from the ninth execution on. Both now keep their literals:
+A comparison of 120 statement shapes with one PostgreSQL found three forms whose result changed from the ninth execution on. They now keep their literals:
 
 | Form | With a parameter |
 |---|---|
 | `ARRAY['5']::interval day[]` | Five seconds, truncated to zero days |
 | `coalesce(5, 1 / 0)`, or such a CASE | `22012`, because a generic plan computes the constants of every branch |
+| `array_append` to an array of a domain | `23514`, even if no row matches |
 
 ## Still planned for each value
 

@@ -69,8 +69,6 @@ public final class LiteralExtractor {
   private static final Set<String> PLAIN_FUNCTION_NAMES =
       Set.of(
           "abs",
-          "array_append",
-          "array_remove",
           "btrim",
           "coalesce",
           "date_trunc",

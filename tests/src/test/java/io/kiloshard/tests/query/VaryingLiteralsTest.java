@@ -63,6 +63,7 @@ class VaryingLiteralsTest {
         "SELECT id FROM users WHERE id = 1 AND ARRAY['#']::interval day[] > ARRAY[interval '12 days']",
         "SELECT id FROM users WHERE id = coalesce(#, 1 / 0)",
         "SELECT id FROM users WHERE id = CASE WHEN abs(#) > 0 THEN 1 ELSE 1 / 0 END",
+        "SELECT id FROM users WHERE id = 0 AND array_append(ARRAY[code], 'long#') = ARRAY[code]",
         "SELECT missing FROM users WHERE lower(name) = lower('name#')",
         "SELECT id FROM users WHERE " + INVALID_WITH_PARAMETERS
       })
