@@ -37,26 +37,20 @@ final class MaterializedViewCommands {
   private CompletableFuture<Result> execute(Command.MaterializedViewCommand command) {
     session.setChangingMaterializedView(true);
     return statements
-        .testCondition("current_user = 'kiloshard'")
+        .requireOwner("create, refresh or change a materialized view")
         .thenCompose(
-            isOwner -> {
-              if (!isOwner) {
-                throw new SqlException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "only a migration user, in the role kiloshard, may create, refresh or change a materialized view");
-              }
-              return switch (command) {
-                case Command.CreateMaterializedView(Command.CreateRelation table) ->
-                    RelationCommands.runIfAbsent(
-                        session,
-                        table.name(),
-                        table.ifNotExists(),
-                        "CREATE MATERIALIZED VIEW",
-                        () -> createView(table));
-                case Command.RefreshMaterializedView refresh -> refreshView(refresh);
-                case Command.ChangeMaterializedViews change -> changeViews(change);
-              };
-            })
+            _ ->
+                switch (command) {
+                  case Command.CreateMaterializedView(Command.CreateRelation table) ->
+                      RelationCommands.runIfAbsent(
+                          session,
+                          table.name(),
+                          table.ifNotExists(),
+                          "CREATE MATERIALIZED VIEW",
+                          () -> createView(table));
+                  case Command.RefreshMaterializedView refresh -> refreshView(refresh);
+                  case Command.ChangeMaterializedViews change -> changeViews(change);
+                })
         .whenComplete((_, _) -> session.setChangingMaterializedView(false));
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.transport.Futures;
@@ -37,6 +38,19 @@ record NestedStatements(Session session) {
             failure -> {
               SqlException error = SqlException.from(failure);
               throw error.getFields().containsKey('P') ? error.withoutPosition() : error;
+            });
+  }
+
+  /** Fails with 42501 unless the current role may change the schema, as {@code action} needs. */
+  CompletableFuture<Void> requireOwner(String action) {
+    return testCondition("current_user = 'kiloshard'")
+        .thenAccept(
+            isOwner -> {
+              if (!isOwner) {
+                throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "only a migration user, in the role kiloshard, may " + action);
+              }
             });
   }
 
