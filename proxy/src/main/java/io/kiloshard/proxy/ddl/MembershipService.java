@@ -240,6 +240,12 @@ public final class MembershipService {
     Function<Integer, CompletableFuture<?>> store =
         id -> access.gateway().executeOnShard(id, storeCall);
     return runByAgent(change.routingTable(), leavingIds, store)
+        // The change stream needs each shard to have all of a transaction's reference rows or none.
+        .thenCompose(
+            _ ->
+                leavingIds.isEmpty() || memberIds.isEmpty()
+                    ? CompletableFuture.allOf()
+                    : ShardJoiner.lockReferenceTables(access, catalog, memberIds.getFirst()))
         .thenCompose(_ -> runByAgent(change.routingTable(), memberIds, store))
         .thenRun(() -> access.gateway().stageCatalog(next));
   }

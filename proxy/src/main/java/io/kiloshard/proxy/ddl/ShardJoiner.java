@@ -157,7 +157,7 @@ final class ShardJoiner {
       CatalogAccess access, Catalog catalog, int sourceShardId, int targetShardId) {
     var joiner = new ShardJoiner(access, catalog, sourceShardId, targetShardId);
     return Futures.runSequentially(
-            joiner.listReferenceTables(), table -> joiner.deleteRows(table.name().toSql()))
+            listReferenceTables(catalog), table -> joiner.deleteRows(table.name().toSql()))
         .thenCompose(_ -> joiner.copyReferenceTables());
   }
 
@@ -168,7 +168,7 @@ final class ShardJoiner {
         .thenCompose(_ -> access.execute(newShardId, "DELETE FROM " + tableName));
   }
 
-  private List<Table> listReferenceTables() {
+  private static List<Table> listReferenceTables(Catalog catalog) {
     return catalog.tables().stream()
         .filter(
             table ->
@@ -177,22 +177,23 @@ final class ShardJoiner {
   }
 
   private CompletableFuture<Void> copyReferenceTables() {
-    List<Table> referenceTables = listReferenceTables();
     return access
         .suspendConstraints(newShardId)
-        // Every writer needs the source's copy, so these locks hold writes until the shard is a
-        // member.
-        .thenCompose(
-            _ ->
-                referenceTables.isEmpty()
-                    ? CompletableFuture.allOf()
-                    : Futures.discardValue(
-                        access.execute(
-                            sourceShardId,
-                            InternalCall.createSql("lock_reference_tables($1)"),
-                            SqlText.formatArray(
-                                referenceTables.stream().map(table -> table.name().toSql())))))
-        .thenCompose(_ -> Futures.runSequentially(referenceTables, this::copyRows));
+        .thenCompose(_ -> lockReferenceTables(access, catalog, sourceShardId))
+        .thenCompose(_ -> Futures.runSequentially(listReferenceTables(catalog), this::copyRows));
+  }
+
+  /** Every writer needs a member's copy, so these locks hold all writes of reference tables. */
+  static CompletableFuture<Void> lockReferenceTables(
+      CatalogAccess access, Catalog catalog, int memberId) {
+    List<Table> tables = listReferenceTables(catalog);
+    return tables.isEmpty()
+        ? CompletableFuture.allOf()
+        : Futures.discardValue(
+            access.execute(
+                memberId,
+                InternalCall.createSql("lock_reference_tables($1)"),
+                SqlText.formatArray(tables.stream().map(table -> table.name().toSql()))));
   }
 
   /** The log can name a user who has since left the configuration. */
