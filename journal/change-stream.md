@@ -72,3 +72,14 @@ A row of 38 MB stalled the stream, because the JSON of control calls limits a st
 Without the copy of the earlier WAL, the failover test did not get an error but a stream that waited forever: the promoted node had the slot, and each decoding session failed. A missing segment or catalog row now ends the log, and so fails its readers.
 
 Debezium closes its connection and starts again within milliseconds. It found the slot still leased, and waited 10 s. A start, an advance and a drop now wait up to a second for the release.
+
+## Changes that were lost without an error
+
+A review of the recorder's assumptions found four, each of which now has a test.
+
+| Assumption | Counterexample | Fix | Rejected |
+|---|---|---|---|
+| A Relation message has the name in the last logged definitions | `ALTER SCHEMA RENAME` locks no table. An open transaction was decoded under the old name, which `pgoutput` then kept for later ones too | The definitions have the shard's OIDs | |
+| A DELETE has the routing ID | A primary key with the shard key, beside a unique identity column. A publication by buckets missed the DELETE | The key column is the one in the primary key | |
+| The logged definitions fit the replica identity | `ADD PRIMARY KEY` deletes a move's copies under the new identity, before it logs them. The stream deleted rows that existed | A DELETE without the key column is a copy's | |
+| Each shard has all of a transaction's reference rows | A leaving shard had only those before the change of members | A removal locks the reference tables, as a join does | Switching to another shard's copy in the merger: a statement's rows have no common order, and the log has no statement boundaries |
