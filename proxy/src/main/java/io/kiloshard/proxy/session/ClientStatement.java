@@ -275,6 +275,7 @@ public final class ClientStatement {
           SqlState.READ_ONLY_TRANSACTION,
           "cannot execute a schema statement in a read-only transaction");
     }
+    session.exemptIfCritical(text);
     return text.isDdl()
         ? session.getPortals().prepareForDdl().thenCompose(_ -> runPlan(session, parameters))
         : runPlan(session, parameters);

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,29 @@ class ShardClientTest {
 
       loop.execute(replySender.get());
       assertThat(reply.get()).isInstanceOf(ShardReply.NotExecuted.class);
+    }
+  }
+
+  @Test
+  void asksThePrimaryForTheCatalogAfterAStandbyHasRefused() throws Exception {
+    var requestCount = new AtomicInteger();
+    try (RpcServer primary =
+            startServer(
+                peer ->
+                    (_, requestId, _) -> {
+                      requestCount.incrementAndGet();
+                      sendRefusal(peer, requestId);
+                    });
+        RpcServer standby = startServer(ShardClientTest::createRefusingHandler)) {
+      var view =
+          new ClusterView(ClusterClock.createAbsent(), createReplicatedConfig(primary, standby));
+      var client = new ShardClient(loop, view, SECURITY);
+      // The standby's agent gets the next request.
+      loop.submit(() -> client.sendRequest(REQUEST)).get().get();
+
+      var _ = client.loadCatalog();
+
+      waitUntil("the primary's agent is asked repeatedly", () -> requestCount.get() > 5);
     }
   }
 
