@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The contents of the change stream, and the life of a slot, without faults. */
 class ChangeStreamTest {
@@ -298,6 +299,27 @@ class ChangeStreamTest {
       }
     }
     assertThat(ownersBySeat.values()).hasSize(40).allMatch(owner -> Integer.parseInt(owner) > 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an UPDATE lacks the old value of a secondary unique key",
+      withExceptions = AssertionError.class)
+  void releasesAUniqueValueBeforeAnotherShardTakesIt() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE) WITH (shard_key = 'id')",
+        "INSERT INTO users SELECT n, n FROM generate_series(1, 20) n",
+        "BEGIN");
+    var expected = new ArrayList<String>();
+    for (int id = 1; id <= 20; id++) {
+      executeSql(connection, "UPDATE users SET name = '%d' WHERE id = %d".formatted(id - 1, id));
+      expected.add("UPDATE users {id=%d, name=%d}".formatted(id, id - 1));
+    }
+    executeSql(connection, "COMMIT");
+    readChanges();
+
+    assertThat(readChanges()).isEqualTo(expected);
   }
 
   @Test
