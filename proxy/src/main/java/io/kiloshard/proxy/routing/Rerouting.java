@@ -161,13 +161,7 @@ final class Rerouting {
     }
     // Refusing frequent retries would take all the time that a slow machine has for its drain.
     return client.scheduleDelay(
-        shard != null
-                && shard.replicated()
-                && client
-                    .getView()
-                    .getSlowMachines()
-                    .reasonsByAgent()
-                    .containsKey(shard.getPrimaryNode().agentName())
+        shard != null && shard.replicated() && client.getView().hasSlowPrimary(shard.id())
             ? Environment.getRandom().nextLong(SLOW_BACKOFF_MILLIS, 2 * SLOW_BACKOFF_MILLIS)
             : retryState.increaseBackoffMillis());
   }

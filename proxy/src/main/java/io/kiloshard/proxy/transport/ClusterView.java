@@ -183,6 +183,12 @@ public final class ClusterView {
     slowMachines = machines;
   }
 
+  public boolean hasSlowPrimary(int shardId) {
+    ShardInfo shard = getRouting().findShard(shardId);
+    return shard != null
+        && slowMachines.reasonsByAgent().containsKey(shard.getPrimaryNode().agentName());
+  }
+
   public SlowMachines getSlowMachines() {
     return slowMachines;
   }

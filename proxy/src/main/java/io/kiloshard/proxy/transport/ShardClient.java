@@ -234,17 +234,21 @@ public final class ShardClient implements ShardTransport {
     return endpoint == null ? 0 : endpoint.getOutageNanos();
   }
 
-  /** Chooses a random owner of buckets, and prefers one that is not known to be unavailable. */
+  /** Chooses a random owner of buckets, and prefers one that is neither unavailable nor slow. */
   public int chooseShard() {
     List<Assignment> owners = view.getRouting().assignBuckets(BucketSet.ALL);
     int startIndex = Environment.getRandom().nextInt(owners.size());
+    int fallbackShardId = owners.get(startIndex).shardId();
     for (int offset = 0; offset < owners.size(); offset++) {
       int shardId = owners.get((startIndex + offset) % owners.size()).shardId();
       if (getOutageNanos(shardId) < 0) {
-        return shardId;
+        if (!view.hasSlowPrimary(shardId)) {
+          return shardId;
+        }
+        fallbackShardId = shardId;
       }
     }
-    return owners.get(startIndex).shardId();
+    return fallbackShardId;
   }
 
   /** Loads the routing table and the catalog from a shard's agent, so ZooKeeper is not needed. */

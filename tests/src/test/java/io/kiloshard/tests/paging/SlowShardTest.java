@@ -163,6 +163,19 @@ class SlowShardTest {
         .containsOnly(SUCCESS);
   }
 
+  @Test
+  void statementThatNeedsNoRowAvoidsTheSlowShard() throws Exception {
+    assertThat(
+            fillPoolDuringPause(
+                true,
+                member -> {
+                  for (int count = 0; count < 20; count++) {
+                    Sql.queryLong(member, "SELECT 1");
+                  }
+                }))
+        .containsOnly(SUCCESS);
+  }
+
   private interface Work {
     void run(Connection member) throws SQLException, IOException;
   }
