@@ -52,19 +52,23 @@ class SharedPageCacheTest extends PageCacheTest {
       try (Connection shard = cluster.openShardConnection(healthyShard.name())) {
         buyer = Sql.queryLong(shard, "SELECT min(buyer) FROM pages.buyers WHERE buyer > 20");
       }
+      String insert =
+          "INSERT INTO orders VALUES (%1$d, -7001, 0, '2040-01-01Z'), (%1$d, -7002, 1, '2040-01-01Z')"
+              .formatted(buyer);
+      String delete = "DELETE FROM orders WHERE id IN (-7001, -7002)";
+      // Planning would wait for a paused home shard, until the leases have expired by themselves.
+      schema.executeOnBoth(insert, delete);
       warmCache();
 
       cluster.pauseNode(pausedAgent);
       try {
-        schema.executeOnBoth(
-            "INSERT INTO orders VALUES (%1$d, -7001, 0, '2040-01-01Z'), (%1$d, -7002, 1, '2040-01-01Z')"
-                .formatted(buyer));
+        schema.executeOnBoth(insert);
       } finally {
         cluster.resumeNode(pausedAgent);
       }
 
       assertPagesAreCurrent();
-      schema.executeOnBoth("DELETE FROM orders WHERE id IN (-7001, -7002)");
+      schema.executeOnBoth(delete);
     }
     assertThat(cluster.sumMetric(Role.AGENT, REVOCATIONS)).isGreaterThan(initialCount);
   }
