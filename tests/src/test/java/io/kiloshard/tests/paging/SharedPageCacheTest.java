@@ -40,7 +40,7 @@ class SharedPageCacheTest extends PageCacheTest {
 
   @Test
   void writesRevokeTheLeasesOfAPausedAgentWhosePagesThenShowThem() throws Exception {
-    double initialCount = cluster.sumMetric(Role.AGENT, REVOCATIONS);
+    double revocationCount = 0;
     for (int pausedIndex = 0; pausedIndex < 2; pausedIndex++) {
       String pausedAgent = "agent-" + pausedIndex;
       NodeConfig healthyShard =
@@ -58,6 +58,7 @@ class SharedPageCacheTest extends PageCacheTest {
       String delete = "DELETE FROM orders WHERE id IN (-7001, -7002)";
       // Planning would wait for a paused home shard, until the leases have expired by themselves.
       schema.executeOnBoth(insert, delete);
+      double initialCount = cluster.sumMetric(Role.AGENT, REVOCATIONS);
       warmCache();
 
       cluster.pauseNode(pausedAgent);
@@ -66,11 +67,12 @@ class SharedPageCacheTest extends PageCacheTest {
       } finally {
         cluster.resumeNode(pausedAgent);
       }
+      revocationCount += cluster.sumMetric(Role.AGENT, REVOCATIONS) - initialCount;
 
       assertPagesAreCurrent();
       schema.executeOnBoth(delete);
     }
-    assertThat(cluster.sumMetric(Role.AGENT, REVOCATIONS)).isGreaterThan(initialCount);
+    assertThat(revocationCount).isPositive();
   }
 
   @Test
