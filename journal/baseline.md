@@ -81,3 +81,30 @@ The physical host was oversubscribed in the third round. The virtual CPUs waited
 | `hot-stock` | 0.31 → 0.25 | 23 → 23 | 390 → 398 | 245 → 201 | 131 → 138 |
 
 The ratio of `hot-stock` fell because PostgreSQL's median differed between the two series. An earlier series put 32eb72d9's standard mix at 0.93 of PostgreSQL, which reached only 75,379 ops/s there.
+
+## 8a2ded4e against c59aa665
+
+The two commits alternated three times, with the command and the host of [performance](../docs/performance.md#method). To save time, PostgreSQL ran only after 8a2ded4e.
+Operations per second; no run reported an error or a wrong answer.
+
+| Workload | c59aa665 | 8a2ded4e | Ratio of medians | PostgreSQL |
+|---|---|---|--:|---|
+| Standard | 71,071; 72,353; 72,667 | 71,624; 69,625; 71,795 | 0.99 | 91,124; 79,849; 58,117 |
+| `small-pool` | 32,946; 33,391; 32,201 | 32,405; 31,630; 33,108 | 0.98 | 90,332; 84,466; 71,960 |
+| `checkout` | 24,130; 20,993; 22,351 | 20,589; 20,172; 24,844 | 0.92 | 68,261; 57,104; 45,945 |
+| `hot-stock` | 14,894; 14,904; 14,081 | 13,393; 13,596; 14,763 | 0.91 | 63,596; 51,505; 35,245 |
+
+The virtual CPUs waited 219 s for the physical host in the third run of 8a2ded4e and PostgreSQL, against under 3 s in each other run.
+**No workload gained.** All four medians fell, although the ranges overlap. The standard mix's ratio to PostgreSQL rose from 0.81 to 0.90 only because PostgreSQL was slower than in the series above.
+
+| c59aa665 → 8a2ded4e | p99 of the slowest class in each run, ms | Shards, median CPU µs | Agent | Proxies |
+|---|---|---|---|---|
+| Standard | 45; 41; 40 → 59; 54; 52 | 79 → 80 | 39 → 40 | 39 → 42 |
+| `small-pool` | 16; 15; 16 → 16; 17; 16 | 192 → 199 | 89 → 95 | 59 → 59 |
+| `checkout` | 1,080; 1,723; 2,546 → 4,260; 779; 304 | 349 → 365 | 123 → 143 | 98 → 99 |
+| `hot-stock` | 24; 22; 22 → 22; 22; 22 | 389 → 413 | 182 → 224 | 129 → 136 |
+
+Two costs lie outside the old ranges in every run, and their causes were not investigated:
+
+- The slowest class of the standard mix has a higher p99, and its p50 rose from 19 to 22 ms to 28 to 29 ms.
+- In `hot-stock`, the agent uses 196 to 230 µs for each operation, against 176 to 194.
