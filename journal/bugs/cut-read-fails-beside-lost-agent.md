@@ -15,4 +15,4 @@ The statement continues when the transaction is resolved, or gets `53300` after 
 
 **Cost.** One round trip for each attempt whose cut has expired.
 
-**Test.** `InterruptedCommitTest.readOfACutWaitsForAnUnreachableDecisionShard`.
+**Test.** `InterruptedCommitTest.readsAtATimestampAndOfACutWaitForAnUnreachableDecisionShard`. It causes the cut with injected conflicts in an in-process gateway. Since bd1af0c6 it sleeps 500 ms between its two phases, because a proxy rejects new scatters for a backoff of 100 ms after `53300`. A reviewer who did not write either change found the same outcomes asserted.
