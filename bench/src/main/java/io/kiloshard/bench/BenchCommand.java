@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       IdsCommand.class,
       DeepPageCommand.class,
       StreamCommand.class,
+      TotalsCommand.class,
       MergeCommand.class
     })
 public final class BenchCommand {}

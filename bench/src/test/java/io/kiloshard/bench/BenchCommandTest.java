@@ -167,6 +167,23 @@ class BenchCommandTest {
   }
 
   @Test
+  void auditsAgainstSeparateTotals(@TempDir Path directory) {
+    expectSuccess("load --replace");
+    String before = directory.resolve("before.json").toString();
+    String after = directory.resolve("after.json").toString();
+    String record = directory.resolve("record.json").toString();
+    expectSuccess("totals " + before);
+    expectSuccess(SHORT_RUN + " --skip-audit --record=" + record);
+    expectSuccess("totals " + after);
+
+    assertThat(runCommand("merge", record).text).contains(" 0 wrong answers");
+    assertThat(runCommand("merge", "--before", before, "--after", after, record).text)
+        .contains(" 0 wrong answers");
+    assertThat(runCommand("merge", "--before", before, "--after", before, record).text)
+        .contains("audit: count(*) of orders");
+  }
+
+  @Test
   void endsWhenTheStopFileExists(@TempDir Path directory) {
     expectSuccess("load --replace");
     File stopFile = directory.resolve("stop").toFile();

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 /**
  * The table totals around a run, and the changes that its writes explain.
  *
+ * @param before empty, like {@code after}, if the run did not read the totals
  * @param uncertain the effect of the writes whose outcome is unknown
  */
 public record AuditResult(

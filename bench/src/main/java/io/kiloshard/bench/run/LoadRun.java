@@ -126,11 +126,11 @@ public final class LoadRun implements AutoCloseable {
   public RunRecord auditRun(RunRecord lastPhase) throws SQLException {
     IdLog.findDuplicate(generators.stream().flatMap(Generator::streamIdLogs).toList())
         .ifPresent(id -> lastPhase.recorder.recordWrongAnswer("ID " + id + " was issued twice"));
-    if (options.audited()) {
-      lastPhase.auditEpochMillis = System.currentTimeMillis();
-      lastPhase.audit =
-          audit.createResult(initialTotals, Audit.waitForTotals(options.endpoints(), variant));
-    }
+    lastPhase.auditEpochMillis = System.currentTimeMillis();
+    lastPhase.audit =
+        audit.createResult(
+            initialTotals,
+            options.audited() ? Audit.waitForTotals(options.endpoints(), variant) : Map.of());
     return lastPhase;
   }
 

@@ -2,6 +2,7 @@ package io.kiloshard.bench.run;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.kiloshard.bench.check.Audit.Total;
 import io.kiloshard.bench.check.AuditResult;
 import io.kiloshard.core.json.Json;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,14 @@ public final class RunRecord {
     Files.write(file, Json.encode(this));
   }
 
+  /** Audits this run against totals that another process has read. */
+  public void setTotals(Map<Total, Long> before, Map<Total, Long> after) {
+    if (audit == null) {
+      throw new IllegalArgumentException("the run record has no sums of its writes");
+    }
+    audit = new AuditResult(before, after, audit.acknowledged(), audit.uncertain());
+  }
+
   /** Reports this process alone, without the audit, which needs the writes of all processes. */
   public RunReport createPartialReport() {
     return RunReport.create(recorder, seconds);
@@ -62,6 +72,7 @@ public final class RunRecord {
         .sorted(Comparator.comparingLong(part -> part.auditEpochMillis))
         .map(part -> part.audit)
         .filter(Objects::nonNull)
+        .filter(audit -> !audit.before().isEmpty())
         .reduce(AuditResult::mergeWithLater)
         .ifPresent(audit -> audit.findViolations().forEach(total::recordWrongAnswer));
     return RunReport.create(
