@@ -6,8 +6,8 @@ public final class FrameTypes {
   public static final byte IDLE_TRANSACTION = 30;
 
   /**
-   * A shard request after the int64 {@code latest} of the proxy's clock, and one byte with the
-   * percentage of the proxy's sessions that wait for a result. Its reply begins with a {@link io.kiloshard.core.clock.ReplyWait}.
+   * A shard request after the int64 {@code latest} of the proxy's clock. Its reply begins with a
+   * {@link io.kiloshard.core.clock.ReplyWait}.
    */
   public static final byte PROXY_REQUEST = 29;
 

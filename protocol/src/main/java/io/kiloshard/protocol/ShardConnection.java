@@ -1,6 +1,5 @@
 package io.kiloshard.protocol;
 
-import java.util.function.IntSupplier;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.clock.ReplyWait;
 import io.kiloshard.core.error.SqlException;
@@ -48,7 +47,6 @@ public final class ShardConnection {
 
   private final RpcConnection connection;
   private final ClusterClock clock;
-  private final IntSupplier busySessionPercent;
   private final ShardRequestCodec codec = new ShardRequestCodec();
 
   /** The large requests and their successors that are not completely written, oldest first. */
@@ -57,15 +55,7 @@ public final class ShardConnection {
   private final Queue<Runnable> windowWaiters = new ArrayDeque<>();
   private long windowUsedBytes;
 
-  /** Creates the connection of a sender that has no client sessions. */
   public ShardConnection(RpcConnection connection, ClusterClock clock) {
-    this(connection, clock, () -> 0);
-  }
-
-  /** {@code busySessionPercent} returns the share of sessions that wait for a result, 0 to 100. */
-  public ShardConnection(
-      RpcConnection connection, ClusterClock clock, IntSupplier busySessionPercent) {
-    this.busySessionPercent = busySessionPercent;
     this.connection = connection;
     this.clock = clock;
   }
@@ -124,14 +114,10 @@ public final class ShardConnection {
     return connection
         .call(
             FrameTypes.PROXY_REQUEST,
-            output -> codec.encodeRequest(writeHeader(output), request),
+            output -> codec.encodeRequest(output.writeLong(clock.getLatest()), request),
             payload -> receiveReply(request, payload))
         .thenCompose(reply -> reply)
         .exceptionally(this::convertFailure);
-  }
-
-  private ByteBuf writeHeader(ByteBuf output) {
-    return output.writeLong(clock.getLatest()).writeByte(busySessionPercent.getAsInt());
   }
 
   private void sendDeferredRequest(
@@ -157,7 +143,7 @@ public final class ShardConnection {
             FrameTypes.LARGE_REQUEST,
             output ->
                 new ShardRequestCodec()
-                    .encodeRequest(writeHeader(output), unsent.request()),
+                    .encodeRequest(output.writeLong(clock.getLatest()), unsent.request()),
             payload -> receiveReply(unsent.request(), payload),
             () -> unsent.sent().complete(null))
         .thenCompose(received -> received)

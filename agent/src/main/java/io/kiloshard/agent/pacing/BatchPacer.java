@@ -62,9 +62,6 @@ public final class BatchPacer {
   private double averagePendingCount;
   private double lastStatementsPerShard;
   private double averageSampleCount;
-  private double averageBusyPercent;
-  private long busyPercentSum;
-  private int requestCount;
   private long intervalNanos;
   private long cycleStartNanos;
 
@@ -78,12 +75,6 @@ public final class BatchPacer {
   /** Whether saving CPU time matters more than latency. */
   public boolean isHostBusy() {
     return averageUtilization > BUSY_UTILIZATION;
-  }
-
-  /** {@code busyPercent} is the share of the sender's sessions that wait for a result. */
-  public void recordRequest(int busyPercent) {
-    busyPercentSum += busyPercent;
-    requestCount++;
   }
 
   public ReportQueue getReportQueue() {
@@ -128,10 +119,6 @@ public final class BatchPacer {
         Math.clamp(intervalFraction + excess * (excess > 0 ? RISE_GAIN : FALL_GAIN), 0, 1);
     averageUtilization += (utilization - averageUtilization) / 4;
     averagePendingCount += (demand.pendingCount() - averagePendingCount) / 4;
-    averageBusyPercent +=
-        ((double) busyPercentSum / Math.max(1, requestCount) - averageBusyPercent) / 4;
-    busyPercentSum = 0;
-    requestCount = 0;
     // A shard that restarts makes the count fall.
     double sampleCount = Math.max(0, demand.statementsPerShard() - lastStatementsPerShard);
     lastStatementsPerShard = demand.statementsPerShard();
@@ -146,8 +133,6 @@ public final class BatchPacer {
                 Math.min((averagePendingCount - UNPACED_COUNT) * STATEMENT_COST_NANOS, fillNanos),
             0,
             (long) (intervalFraction * maxIntervalNanos));
-    if (io.kiloshard.core.config.Tuning.v[0] != 0) intervalNanos = (long) (io.kiloshard.core.config.Tuning.v[0] * 1e6);
-    if (nowNanos / 100_000_000 % 20 == 0) System.err.println("PACER " + intervalNanos + " " + averageBusyPercent + " " + averageUtilization);
     cycleStartNanos = nowNanos - (long) (cyclePhase * intervalNanos);
   }
 

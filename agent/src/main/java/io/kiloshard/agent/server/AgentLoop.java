@@ -64,7 +64,7 @@ public final class AgentLoop {
     pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
     // The pacer would count the polling as load.
     BusyPoller.install(
-        loop, config, () -> pinner.getCpu() != LoopPinner.NO_CPU && pacer.getIntervalNanos() == 0 && io.kiloshard.core.config.Tuning.v[1] == 0);
+        loop, config, () -> pinner.getCpu() != LoopPinner.NO_CPU && pacer.getIntervalNanos() == 0);
   }
 
   /** Registers the request services of a shard that this loop owns. Blocks the caller. */
@@ -75,6 +75,6 @@ public final class AgentLoop {
   }
 
   public RpcHandler createHandler(RpcPeer peer) {
-    return new ProxyConnection(agent, loop, pages, sharedPages, publisher, pacer, peer);
+    return new ProxyConnection(agent, loop, pages, sharedPages, publisher, peer);
   }
 }

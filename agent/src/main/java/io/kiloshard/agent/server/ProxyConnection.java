@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
@@ -60,7 +59,6 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private final PageService pages;
   private final SharedPageService sharedPages;
   private final ChangePublisher publisher;
-  private final BatchPacer pacer;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
   private final ShardRequestCodec codec = new ShardRequestCodec();
@@ -72,9 +70,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
       PageService pages,
       SharedPageService sharedPages,
       ChangePublisher publisher,
-      BatchPacer pacer,
       RpcPeer peer) {
-    this.pacer = pacer;
     this.pages = pages;
     this.sharedPages = sharedPages;
     this.publisher = publisher;
@@ -112,7 +108,6 @@ final class ProxyConnection implements RpcHandler, PageSource {
 
   private void receiveProxyRequest(ShardRequestCodec decoder, int requestId, ByteBuf payload) {
     long proxyTime = payload.readLong();
-    pacer.recordRequest(payload.readByte());
     ShardRequest request = decoder.decodeRequest(payload);
     ReplySink replySink =
         (reply, revealedTimestamp) ->

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transport;
 
-import java.util.function.IntSupplier;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.routing.LoopAddress;
@@ -34,7 +33,6 @@ final class AgentConnection {
   private final LoopAddress address;
   private final RpcSecurity security;
   private final ClusterClock clock;
-  private final IntSupplier busySessionPercent;
   // Bounded by the sessions' requests in flight, and emptied when the connection attempt ends.
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private @Nullable ShardConnection requests;
@@ -46,8 +44,7 @@ final class AgentConnection {
   private boolean hasConnectFailed;
   private long nextAttemptNanos = Environment.getNanos();
 
-  AgentConnection(EventLoop loop, LoopAddress address, RpcSecurity security, ClusterClock clock, IntSupplier busySessionPercent) {
-    this.busySessionPercent = busySessionPercent;
+  AgentConnection(EventLoop loop, LoopAddress address, RpcSecurity security, ClusterClock clock) {
     this.clock = clock;
     this.loop = loop;
     this.address = address;
@@ -144,7 +141,7 @@ final class AgentConnection {
     hasConnectFailed = failure != null;
     connecting = false;
     connection = opened;
-    requests = opened == null ? null : new ShardConnection(opened, clock, busySessionPercent);
+    requests = opened == null ? null : new ShardConnection(opened, clock);
     load = new AgentLoad(this::sendProbe, this::recordReply);
     recordReply();
     nextAttemptNanos = Environment.getNanos() + RECONNECT_INTERVAL_NANOS;

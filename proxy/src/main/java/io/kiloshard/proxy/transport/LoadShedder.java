@@ -60,11 +60,6 @@ public final class LoadShedder {
     }
   }
 
-  /** Returns the share of sessions that wait for a result, from 0 to 100. */
-  int getBusyPercent() {
-    return Math.min(100, 100 * busySessionCount / Math.max(1, sessionCount));
-  }
-
   private void scheduleTick() {
     lastTickNanos = Environment.getNanos();
     loop.schedule(this::measureDelays, TICK_NANOS, TimeUnit.NANOSECONDS);

@@ -482,6 +482,6 @@ public final class ShardClient implements ShardTransport {
 
   private AgentConnection getConnection(LoopAddress address) {
     return connections.computeIfAbsent(
-        address, _ -> new AgentConnection(loop, address, security, view.clock, loadShedder::getBusyPercent));
+        address, _ -> new AgentConnection(loop, address, security, view.clock));
   }
 }
