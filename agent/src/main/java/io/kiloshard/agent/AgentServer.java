@@ -22,6 +22,7 @@ import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
@@ -45,6 +46,10 @@ import org.jspecify.annotations.Nullable;
 /** An agent process. It serves the shards whose primary the routing table assigns to it. */
 public final class AgentServer implements AutoCloseable {
   private final EventLoopGroup group;
+
+  /** The loops of the shared page cache. Each starts its thread at its first task. */
+  private final EventLoopGroup cacheGroup;
+
   private final AssignedShards shards;
   private final MetricsServer metrics;
   private final ClockSampler clockSampler;
@@ -56,6 +61,7 @@ public final class AgentServer implements AutoCloseable {
   private AgentServer(ClusterConfig config, String nodeName) {
     metrics = MetricsServer.start(config, nodeName);
     group = Transport.createEventLoopGroup("agent", config.getInt(Setting.AGENT_EVENT_LOOPS));
+    cacheGroup = Transport.createEventLoopGroup("page-cache", config.getInt(Setting.AGENT_EVENT_LOOPS));
     clockSampler = ClockSampler.start(config, nodeName, metrics.getRegistry());
     context =
         new AgentContext(
@@ -67,7 +73,12 @@ public final class AgentServer implements AutoCloseable {
             MetadataStore.connect(config),
             metrics.getRegistry());
     shards = new AssignedShards(context);
-    context.getEventLoops().forEach(loop -> loops.put(loop, new AgentLoop(context, loop)));
+    // With fewer agents it serves only global indexes, whose queries run on the shards' loops.
+    boolean hasCacheLoops =
+        config.getNodes(Role.AGENT).size() >= config.computeSharedCacheMinAgentCount();
+    for (EventLoop loop : context.getEventLoops()) {
+      loops.put(loop, new AgentLoop(context, loop, hasCacheLoops ? cacheGroup.next() : loop));
+    }
   }
 
   public static AgentServer start(ClusterConfig config, String nodeName) {
@@ -107,6 +118,7 @@ public final class AgentServer implements AutoCloseable {
     clockSampler.close();
     metrics.close();
     Transport.stopEventLoopGroup(group);
+    Transport.stopEventLoopGroup(cacheGroup);
   }
 
   private void installComponents() {

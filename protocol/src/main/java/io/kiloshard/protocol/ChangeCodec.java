@@ -61,6 +61,7 @@ public final class ChangeCodec {
             .addAllUncachedPartitionHashes(poll.uncachedPartitionHashes())
             .addAllFormats(mapList(poll.formats(), this::createFormatReference))
             .setMinRevocationTimeoutNanos(poll.minRevocationTimeoutNanos())
+.setMinBatchIntervalNanos(poll.minBatchIntervalNanos())
             .build());
   }
 
@@ -69,7 +70,7 @@ public final class ChangeCodec {
     return new ChangePoll(
         List.copyOf(poll.getUncachedPartitionHashesList()),
         mapList(poll.getFormatsList(), this::resolveFormat),
-        poll.getMinRevocationTimeoutNanos());
+        poll.getMinRevocationTimeoutNanos(), poll.getMinBatchIntervalNanos());
   }
 
   public void encodeBatch(ByteBuf output, ChangeBatch batch) {

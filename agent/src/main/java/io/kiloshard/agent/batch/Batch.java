@@ -1,5 +1,6 @@
 package io.kiloshard.agent.batch;
 
+import io.kiloshard.agent.cache.WrittenKeys;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Backend;
@@ -127,15 +128,17 @@ final class Batch {
       ShardResources shard, Backend backend, BucketSet writtenBuckets) {
     long nowNanos = Environment.getNanos();
     finishReads(shard.metrics(), nowNanos);
-    fencedCommit = shard.writes().beginBatch(writtenBuckets);
+    var keys = new WrittenKeys();
     setWritesMayBeVisible(true);
     TableSet tables = TableSet.EMPTY;
     BucketSet buckets = writtenBuckets;
     for (PendingStatement write : statements.subList(readCount, statements.size())) {
       write.beginWait(WaitReason.COMMIT, nowNanos);
+      keys.addKey(write.request.buckets(), write.request.call().keyHash());
       tables = tables.union(write.profile.writtenTables);
       buckets = write.request.buckets().isEmpty() ? BucketSet.ALL : buckets;
     }
+    fencedCommit = shard.writes().beginBatch(keys);
     var writes = new WriteSet();
     writes.addRows(new Footprint(tables, buckets, ShardCall.ANY_KEY));
     return shard

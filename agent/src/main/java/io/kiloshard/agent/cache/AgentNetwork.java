@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Connects one event loop's shared page cache to the other agents. Confined to the event loop. */
-public final class AgentNetwork implements SubscriberNetwork {
+final class AgentNetwork implements SubscriberNetwork {
   private final AgentContext agent;
   private final EventLoop loop;
   private final RpcSecurity security;
@@ -30,10 +30,17 @@ public final class AgentNetwork implements SubscriberNetwork {
   private final Map<LoopAddress, CompletableFuture<RpcPublisherConnection>> connections =
       new HashMap<>();
 
-  public AgentNetwork(AgentContext agent, EventLoop loop) {
+  private long revealedTimestamp;
+
+  AgentNetwork(AgentContext agent, EventLoop loop) {
     this.agent = agent;
     this.loop = loop;
     security = RpcSecurity.from(agent.getConfig());
+  }
+
+  /** Returns the timestamp of the newest commit that a reply of another agent can have shown. */
+  long getRevealedTimestamp() {
+    return revealedTimestamp;
   }
 
   @Override
@@ -78,7 +85,7 @@ public final class AgentNetwork implements SubscriberNetwork {
               .thenApply(
                   open ->
                       new RpcPublisherConnection(
-                          open, agent.getClock(loop)::observeCachedTimestamp));
+                          open, timestamp -> revealedTimestamp = Math.max(revealedTimestamp, timestamp)));
       connections.put(address, connection);
     }
     return connection.thenApply(open -> open);

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.concurrent.Executor;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
@@ -41,12 +42,15 @@ public final class ChangePublisher {
   private boolean isTickScheduled;
   private long lastPendingWriteId;
 
-  /** Creates a publisher for the writes that are observed for {@code localCache}. */
-  public ChangePublisher(
-      EventLoop loop, PageCache localCache, MeterRegistry registry, AgentConnector connector) {
+  /**
+   * Creates a publisher for the writes that are observed for {@code localCache}. {@code connector}
+   * and its connections are confined to {@code connectorLoop}.
+   */
+  ChangePublisher(
+      EventLoop loop, PageCache localCache, MeterRegistry registry, AgentConnector connector, Executor connectorLoop) {
     this.loop = loop;
     this.localCache = localCache;
-    revoker = new LeaseRevoker(loop, connector, subscriptions);
+    revoker = new LeaseRevoker(loop, connector, connectorLoop, subscriptions);
     witness = new LeaseWitness(loop, revoker::getTimeoutNanos);
     FunctionCounter.builder(
             "kiloshard.shared.page.revocations", revoker, LeaseRevoker::getRevocationCount)
@@ -200,7 +204,7 @@ public final class ChangePublisher {
           (_, watchers) -> watchers.remove(subscription) && watchers.isEmpty() ? null : watchers);
     }
     poll.formats().forEach(format -> localCache.captures.recordRead(format, READS_PER_POLL));
-    subscription.handlePoll(poll.minRevocationTimeoutNanos(), replySink);
+    subscription.handlePoll(poll, replySink);
   }
 
   /** Completes once no subscriber answers a page under a lease from before this call. */

@@ -53,6 +53,7 @@ final class ChangeSubscriber {
   final RevocationBackoff backoff;
   final BucketClaims claims = new BucketClaims();
 
+  private final BatchThrottle throttle;
   private final ReadLimiter refreshes;
 
   final EventLoop loop;
@@ -80,6 +81,7 @@ final class ChangeSubscriber {
     refreshes = new ReadLimiter(loop, REFRESH_PERMIT_MILLIS);
     witnesses = new WitnessQuorum(loop, this::applyRevocation);
     backoff = new RevocationBackoff(loop.ticker().nanoTime());
+    throttle = new BatchThrottle(loop.ticker().nanoTime());
     this.cache = cache;
     this.network = network;
     this.leaseListener = leaseListener;
@@ -241,7 +243,7 @@ final class ChangeSubscriber {
     return new ChangePoll(
         uncachedHashes,
         List.copyOf(readNanosByFormat.keySet()),
-        backoff.computeTimeoutNanos(nowNanos));
+        backoff.computeTimeoutNanos(nowNanos), throttle.recordBatch(nowNanos));
   }
 
   void recordSuspension() {

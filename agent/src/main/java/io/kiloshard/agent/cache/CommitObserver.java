@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.agent.cache.ObservedWrite.Change;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.waits.WaitStatistics;
@@ -118,19 +119,19 @@ public final class CommitObserver {
     ObservedTransaction transaction = transactions.get(id);
     return transaction == null
         ? replySink
-        : reply -> publisher.sendAfterDelivery(transaction.buckets, reply, replySink);
+        : reply -> publisher.sendAfterDelivery(transaction.keys.getBuckets(), reply, replySink);
   }
 
   /**
    * Must be called when the commit of autocommit writes to {@code buckets} is sent to PostgreSQL.
    */
   public ReplyFence.Commit beginCommit(BucketSet buckets) {
-    return publisher.beginCommit(buckets);
+    return publisher.beginCommit(WrittenKeys.ofBuckets(buckets));
   }
 
   /** The same for a batch. */
-  public ReplyFence.Commit beginBatch(BucketSet buckets) {
-    return publisher.beginBatch(buckets);
+  public ReplyFence.Commit beginBatch(WrittenKeys keys) {
+    return publisher.beginBatch(keys);
   }
 
   /** The same for a transaction. */
@@ -141,8 +142,7 @@ public final class CommitObserver {
     }
     return publisher.beginCommit(
         transaction != null && transaction.needsReplyFence()
-            ? transaction.buckets
-            : BucketSet.EMPTY);
+            ? transaction.keys : new WrittenKeys());
   }
 
   /**
@@ -171,7 +171,7 @@ public final class CommitObserver {
     ObservedTransaction transaction = getTransaction(id);
     transaction.changesAnyTable = writtenTables == null;
     transaction.inheritedTables = Objects.requireNonNullElse(writtenTables, List.of());
-    transaction.buckets = BucketSet.ALL;
+    transaction.keys.addKey(BucketSet.ALL, ShardCall.ANY_KEY);
     markPending(id, _ -> true);
   }
 
@@ -207,7 +207,7 @@ public final class CommitObserver {
       if (transaction.changesCatalog) {
         widenOutdatedMarks();
       }
-      publisher.recordWrittenBuckets(transaction.buckets);
+      publisher.recordWrittenKeys(transaction.keys);
     }
     publisher.recordTransactionEnd(id);
   }
@@ -295,6 +295,7 @@ public final class CommitObserver {
   private void observeReply(ObservedWrite write, ShardReply reply, Consumer<ShardReply> replySink) {
     Execute request = write.request();
     BucketSet buckets = request.buckets().isEmpty() ? BucketSet.ALL : request.buckets();
+    long keyHash = request.buckets().isEmpty() ? ShardCall.ANY_KEY : request.call().keyHash();
     if (request.transaction() == null) {
       // A write that reads other rows can depend on commits that began after its arrival.
       long startNanos =
@@ -303,8 +304,8 @@ public final class CommitObserver {
               : write.arrivalNanos();
       ShardReply clientReply =
           write.extractChanges(reply, cache.captures, change -> applyChange(change, startNanos));
-      publisher.recordWrittenKey(buckets, request.call().keyHash());
-      publisher.sendAfterDelivery(buckets, request.call().keyHash(), clientReply, replySink);
+      publisher.recordWrittenKeys(WrittenKeys.ofKey(buckets, keyHash));
+      publisher.sendAfterDelivery(buckets, keyHash, clientReply, replySink);
       return;
     }
     // A failed statement changes nothing, and its transaction may have ended already.
@@ -314,7 +315,7 @@ public final class CommitObserver {
     }
     TransactionId id = request.transaction().id();
     ObservedTransaction transaction = getTransaction(id);
-    transaction.buckets = transaction.buckets.union(buckets);
+    transaction.keys.addKey(buckets, keyHash);
     transaction.changesCatalog |= write.changesCatalog();
     ShardReply clientReply = write.extractChanges(reply, cache.captures, transaction::addChange);
     if (mayLockTables(request.call().statement())
@@ -327,7 +328,7 @@ public final class CommitObserver {
                 publisher.sendAfterDelivery(buckets, clientReply, replySink);
               });
     } else {
-      publisher.sendAfterDelivery(buckets, clientReply, replySink);
+      publisher.sendAfterDelivery(buckets, keyHash, clientReply, replySink);
     }
   }
 

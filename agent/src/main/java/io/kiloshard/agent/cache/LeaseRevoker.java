@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.concurrent.Executor;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.netty.channel.EventLoop;
@@ -23,14 +24,16 @@ final class LeaseRevoker {
 
   private final EventLoop loop;
   private final AgentConnector connector;
+  private final Executor connectorLoop;
   private final List<Subscription> subscriptions;
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
   private boolean isCheckScheduled;
   private long revocationCount;
 
-  LeaseRevoker(EventLoop loop, AgentConnector connector, List<Subscription> subscriptions) {
+  LeaseRevoker(EventLoop loop, AgentConnector connector, Executor connectorLoop, List<Subscription> subscriptions) {
     this.loop = loop;
     this.connector = connector;
+    this.connectorLoop = connectorLoop;
     this.subscriptions = subscriptions;
   }
 
@@ -50,7 +53,7 @@ final class LeaseRevoker {
 
   /** Otherwise the first revocation would wait for handshakes. */
   void connectToWitnesses(WitnessTerm term) {
-    term.witnesses().forEach(connector::connect);
+    connectorLoop.execute(() -> term.witnesses().forEach(connector::connect));
   }
 
   /** Must be called when a write begins to wait for a subscriber with witnesses. */
@@ -64,18 +67,17 @@ final class LeaseRevoker {
     var result = new CompletableFuture<Void>();
     var missingCount = new AtomicInteger(WitnessTerm.computeMajority(term.witnesses().size()));
     for (LoopAddress witness : term.witnesses()) {
-      connector
+      connectorLoop.execute(() -> connector
           .connect(witness)
           .thenCompose(connection -> connection.revokeLeases(revocation))
           .thenAccept(
               isAccepted -> {
                 if (isAccepted && missingCount.decrementAndGet() == 0) {
-                  revocationCount++;
                   result.complete(null);
                 }
-              });
+              }));
     }
-    return result;
+    return result.thenRunAsync(() -> revocationCount++, loop);
   }
 
   private void scheduleCheck(long delayNanos, boolean mayPostpone) {

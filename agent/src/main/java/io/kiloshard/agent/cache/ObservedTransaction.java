@@ -28,8 +28,8 @@ final class ObservedTransaction {
   /** The pending writes that stand for its exclusive table locks. */
   final Map<TableName, PendingWrites.Entry> lockMarks = new HashMap<>();
 
-  /** The buckets on which a statement can see its writes or take its locks. */
-  BucketSet buckets = BucketSet.EMPTY;
+  /** The shard keys on which a statement can see its writes or take its locks. */
+  final WrittenKeys keys = new WrittenKeys();
 
   /** Null until a two-phase commit begins. Tests for a table that it wrote on several shards. */
   @Nullable Predicate<TableName> isSpannedTable;

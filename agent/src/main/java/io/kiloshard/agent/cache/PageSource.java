@@ -41,11 +41,6 @@ public interface PageSource {
     return TimeInterval.UNKNOWN;
   }
 
-  /** Tests whether this event loop serves the shard. */
-  default boolean ownsShard(int shardId) {
-    return false;
-  }
-
   /** Dispatches a query that need not follow the watches which were sent before it. */
   default void dispatchUnordered(ShardRequest.Execute query, Consumer<ShardReply> replySink) {
     dispatchRequest(query, replySink);

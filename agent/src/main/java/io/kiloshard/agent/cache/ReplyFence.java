@@ -48,14 +48,14 @@ public final class ReplyFence {
 
   /** Writes that PostgreSQL may already show, although the agent has not published them. */
   public final class Commit {
-    private final BucketSet buckets;
+    private final WrittenKeys keys;
     private final long deadlineNanos;
     private @Nullable CompletableFuture<Void> publication;
     private @Nullable Runnable markRemoval;
 
-    private Commit(BucketSet buckets, long timeoutMillis) {
+    private Commit(WrittenKeys keys, long timeoutMillis) {
       deadlineNanos = loop.ticker().nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-      this.buckets = buckets;
+      this.keys = keys;
     }
 
     /** Must be called once the {@link CommitObserver} has the outcome of every write. */
@@ -90,28 +90,28 @@ public final class ReplyFence {
     this.overdueCommitMarker = overdueCommitMarker;
   }
 
-  Commit beginCommit(BucketSet buckets, boolean isBatch) {
-    var commit = new Commit(buckets, isBatch ? BATCH_TIMEOUT_MILLIS : COMMIT_TIMEOUT_MILLIS);
-    if (!buckets.isEmpty()) {
+  Commit beginCommit(WrittenKeys keys, boolean isBatch) {
+    var commit = new Commit(keys, isBatch ? BATCH_TIMEOUT_MILLIS : COMMIT_TIMEOUT_MILLIS);
+    if (!keys.getBuckets().isEmpty()) {
       commits.add(commit);
     }
     return commit;
   }
 
-  void addDelivery(BucketSet buckets, long keyHash, CompletableFuture<Void> delivery) {
+  void addDelivery(WrittenKeys keys, CompletableFuture<Void> delivery) {
     if (delivery.isDone()) {
       return;
     }
     deliveryCount++;
     delivery.thenRun(() -> deliveryCount--);
-    addToBuckets(deliveriesByBucket, buckets, delivery);
-    if (keyHash == ShardCall.ANY_KEY) {
-      addToBuckets(keylessDeliveriesByBucket, buckets, delivery);
-    } else {
-      CompletableFuture<Void> combined =
-          deliveriesByKey.merge(keyHash, delivery, Deliveries::combine);
-      combined.thenRun(() -> deliveriesByKey.remove(keyHash, combined));
-    }
+    addToBuckets(deliveriesByBucket, keys.getBuckets(), delivery);
+    addToBuckets(keylessDeliveriesByBucket, keys.getKeylessBuckets(), delivery);
+    keys.visitKeys(
+        keyHash -> {
+          CompletableFuture<Void> combined =
+              deliveriesByKey.merge(keyHash, delivery, Deliveries::combine);
+          combined.thenRun(() -> deliveriesByKey.remove(keyHash, combined));
+        });
   }
 
   private static void addToBuckets(
@@ -130,7 +130,7 @@ public final class ReplyFence {
   void runAfterVisibleWrites(BucketSet buckets, long keyHash, Runnable reply) {
     CompletableFuture<Void> publications = Deliveries.DELIVERED;
     for (Commit commit : commits) {
-      if (commit.buckets.intersects(buckets)) {
+      if (commit.keys.overlaps(buckets, keyHash)) {
         publications = Deliveries.combine(publications, commit.awaitPublication());
       }
     }
@@ -167,7 +167,7 @@ public final class ReplyFence {
       if (commit.deadlineNanos - nowNanos > 0) {
         scheduleCheck();
       } else {
-        commit.markRemoval = overdueCommitMarker.apply(commit.buckets);
+        commit.markRemoval = overdueCommitMarker.apply(commit.keys.getBuckets());
         commit.releaseReplies();
       }
     }

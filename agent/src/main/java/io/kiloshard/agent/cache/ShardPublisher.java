@@ -118,7 +118,7 @@ public final class ShardPublisher {
       // Their outboxes may have records.
       indexBacklog.recordChange(null, null);
     }
-    recordWrittenBuckets(gained);
+    recordWrittenKeys(WrittenKeys.ofBuckets(gained));
     activationDelivery = Deliveries.combine(activationDelivery, unassignedDelivery);
     unassignedDelivery = Deliveries.DELIVERED;
     imports = newImports;
@@ -179,12 +179,12 @@ public final class ShardPublisher {
     publishChange(publisher.getSubscriptions(), new ChangeBatch.BucketChange(buckets));
   }
 
-  ReplyFence.Commit beginCommit(BucketSet buckets) {
-    return fence.beginCommit(buckets, /* isBatch= */ false);
+  ReplyFence.Commit beginCommit(WrittenKeys keys) {
+    return fence.beginCommit(keys, /* isBatch= */ false);
   }
 
-  ReplyFence.Commit beginBatch(BucketSet buckets) {
-    return fence.beginCommit(buckets, /* isBatch= */ true);
+  ReplyFence.Commit beginBatch(WrittenKeys keys) {
+    return fence.beginCommit(keys, /* isBatch= */ true);
   }
 
   boolean hasCachedRows() {
@@ -231,7 +231,7 @@ public final class ShardPublisher {
   }
 
   void delayReplies(BucketSet buckets, CompletableFuture<Void> delivery) {
-    fence.addDelivery(buckets, ShardCall.ANY_KEY, delivery);
+    fence.addDelivery(WrittenKeys.ofBuckets(buckets), delivery);
   }
 
   /** Returns the action that removes the mark. */
@@ -248,16 +248,9 @@ public final class ShardPublisher {
     };
   }
 
-  /** Attributes the changes that were just published to {@code buckets}. */
-  void recordWrittenBuckets(BucketSet buckets) {
-    recordWrittenKey(buckets, ShardCall.ANY_KEY);
-  }
-
-  /** The same, for changes within the shard key of {@code keyHash}. */
-  void recordWrittenKey(BucketSet buckets, long keyHash) {
-    if (!unassignedDelivery.isDone()) {
-      fence.addDelivery(buckets, keyHash, unassignedDelivery);
-    }
+  /** Attributes the changes that were just published to {@code keys}. */
+  void recordWrittenKeys(WrittenKeys keys) {
+    fence.addDelivery(keys, unassignedDelivery);
   }
 
   /**

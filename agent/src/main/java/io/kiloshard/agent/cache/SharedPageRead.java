@@ -22,8 +22,7 @@ import java.util.function.Supplier;
  * shard's lease is valid at any time after the request has arrived. Confined to the event loop.
  */
 final class SharedPageRead implements PageSource {
-  /** The connection of the proxy. */
-  final PageSource origin;
+  final PageOrigin origin;
 
   final ReadPage request;
   final Consumer<ShardReply> replySink;
@@ -47,7 +46,7 @@ final class SharedPageRead implements PageSource {
 
   SharedPageRead(
       ChangeSubscriber subscriber,
-      PageSource origin,
+      PageOrigin origin,
       ReadPage request,
       long forwardedQueryId,
       long arrivalNanos,

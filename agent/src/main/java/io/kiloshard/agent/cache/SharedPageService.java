@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Answers page requests over the shards of all agents from one cache, so that a page costs one
  * message however many agents exist. See journal/shared-page-cache.md. Confined to the event loop.
  */
-public final class SharedPageService {
+final class SharedPageService {
   /** Covers a slow agent, whose shard would otherwise get a query for every page. */
   private static final long LEASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -58,7 +58,7 @@ public final class SharedPageService {
   /** The time from which reads have found the leases inconsistent. */
   private @Nullable Long gapStartNanos;
 
-  public SharedPageService(
+  SharedPageService(
       EventLoop loop, long maxCacheBytes, MeterRegistry registry, SubscriberNetwork network) {
     this.loop = loop;
     this.network = network;
@@ -74,9 +74,8 @@ public final class SharedPageService {
         .register(registry);
   }
 
-  /** {@code origin} identifies the proxy's connection. */
-  public void readPage(
-      PageSource origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+  void readPage(
+      PageOrigin origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
     var read =
         new SharedPageRead(
             subscriber, origin, request, ++lastQueryId, loop.ticker().nanoTime(), replySink);
@@ -89,7 +88,7 @@ public final class SharedPageService {
   }
 
   /** Cancels the reads from {@code origin} whose proxy's query ID passes {@code queryIdFilter}. */
-  public void cancelReads(Object origin, LongPredicate queryIdFilter) {
+  void cancelReads(PageOrigin origin, LongPredicate queryIdFilter) {
     readsByQueryId.values().stream()
         .filter(read -> read.origin.equals(origin) && queryIdFilter.test(read.request.queryId()))
         .toList()

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.cache;
 
+import java.util.concurrent.TimeUnit;
+import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.core.shard.WrittenRow;
@@ -68,6 +70,8 @@ final class Subscription {
   private long batchNumber;
   private long batchNanos;
   private long minRevocationTimeoutNanos;
+  private long minBatchIntervalNanos;
+  private boolean isBatchScheduled;
 
   Subscription(ChangePublisher publisher, Runnable disconnector) {
     loop = publisher.loop;
@@ -152,12 +156,13 @@ final class Subscription {
     return delivery;
   }
 
-  void handlePoll(long minTimeoutNanos, Consumer<ChangeBatch> replySink) {
+  void handlePoll(ChangePoll poll, Consumer<ChangeBatch> replySink) {
     long nowNanos = loop.ticker().nanoTime();
     if (batchNumber > 0) {
       publisher.revoker.recordAcknowledgement(nowNanos - batchNanos);
     }
-    minRevocationTimeoutNanos = minTimeoutNanos;
+    minRevocationTimeoutNanos = poll.minRevocationTimeoutNanos();
+    minBatchIntervalNanos = poll.minBatchIntervalNanos();
     Delivery acknowledged = sentDelivery;
     sentDelivery = null;
     pendingPoll = isClosed ? null : new PendingPoll(replySink, nowNanos);
@@ -252,12 +257,24 @@ final class Subscription {
   }
 
   private void sendBatchIfDue() {
-    if (pendingPoll != null
-        && (unsentDelivery != null
-            || leaseState != LeaseState.GRANTED
-            || publisher.hasShards()
-                && leaseExpiryNanos - loop.ticker().nanoTime() < RENEWAL_MARGIN_NANOS)) {
+    if (pendingPoll == null) {
+      return;
+    }
+    long nowNanos = loop.ticker().nanoTime();
+    long delayNanos = batchNumber == 0 ? 0 : batchNanos + minBatchIntervalNanos - nowNanos;
+    if (leaseState != LeaseState.GRANTED
+        || unsentDelivery != null && delayNanos <= 0
+        || publisher.hasShards() && leaseExpiryNanos - nowNanos < RENEWAL_MARGIN_NANOS) {
       sendBatch(pendingPoll);
+    } else if (unsentDelivery != null && !isBatchScheduled) {
+      isBatchScheduled = true;
+      loop.schedule(
+          () -> {
+            isBatchScheduled = false;
+            sendBatchIfDue();
+          },
+          delayNanos,
+          TimeUnit.NANOSECONDS);
     }
   }
 

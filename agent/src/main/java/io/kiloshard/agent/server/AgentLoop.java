@@ -1,10 +1,9 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.cache.AgentNetwork;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.LeaseGrantor;
 import io.kiloshard.agent.cache.PageService;
-import io.kiloshard.agent.cache.SharedPageService;
+import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.durability.DiskWitness;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.CpuSampler;
@@ -29,17 +28,18 @@ public final class AgentLoop {
   private final AgentContext agent;
   private final EventLoop loop;
   private final PageService pages;
-  private final SharedPageService sharedPages;
+  private final SharedPageLoop sharedPages;
   private final ChangePublisher publisher;
   private final BatchPacer pacer;
   private final LoopPinner pinner;
 
-  public AgentLoop(AgentContext agent, EventLoop loop) {
-    this(agent, loop, CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0);
+  /** {@code cacheLoop} runs the shared page cache, and may be {@code loop} itself. */
+  public AgentLoop(AgentContext agent, EventLoop loop, EventLoop cacheLoop) {
+    this(agent, loop, cacheLoop, CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0);
   }
 
   /** {@code hostUtilization} returns the busy share of the CPUs since its last call. */
-  public AgentLoop(AgentContext agent, EventLoop loop, DoubleSupplier hostUtilization) {
+  public AgentLoop(AgentContext agent, EventLoop loop, EventLoop cacheLoop, DoubleSupplier hostUtilization) {
     this.agent = agent;
     this.loop = loop;
     ClusterConfig config = agent.getConfig();
@@ -51,9 +51,8 @@ public final class AgentLoop {
     var registry = new CompositeMeterRegistry().add(agent.getMeterRegistry());
     registry.config().commonTags("loop", Integer.toString(agent.getEventLoops().indexOf(loop)));
     pages = new PageService(loop, cacheBytes, registry, "kiloshard.page");
-    var network = new AgentNetwork(agent, loop);
-    sharedPages = new SharedPageService(loop, cacheBytes / 2, registry, network);
-    publisher = new ChangePublisher(loop, pages.getCache(), registry, network);
+    sharedPages = new SharedPageLoop(agent, loop, cacheLoop, cacheBytes / 2, registry);
+    publisher = sharedPages.createPublisher(pages.getCache(), registry);
     pacer =
         BatchPacer.start(
             config,

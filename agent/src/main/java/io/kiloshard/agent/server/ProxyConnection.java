@@ -3,7 +3,7 @@ package io.kiloshard.agent.server;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
-import io.kiloshard.agent.cache.SharedPageService;
+import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.cache.SubscriberConnection;
 import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.exchange.ShardExchanges;
@@ -57,7 +57,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private final OrderedDelays admissions;
   private final EventLoop loop;
   private final PageService pages;
-  private final SharedPageService sharedPages;
+  private final SharedPageLoop sharedPages;
   private final ChangePublisher publisher;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
@@ -68,7 +68,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
       AgentContext agent,
       EventLoop loop,
       PageService pages,
-      SharedPageService sharedPages,
+      SharedPageLoop sharedPages,
       ChangePublisher publisher,
       RpcPeer peer) {
     this.pages = pages;
@@ -132,7 +132,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
               this, read, reply -> replySink.sendReply(reply, findNewestTimestamp(read.group())));
       case ShardRequest.ReadSharedPage read ->
           sharedPages.readPage(
-              this, read.page(), reply -> replySink.sendReply(reply, clock.getCachedTimestamp()));
+              this, read.page(), (reply, timestamp) -> replySink.sendReply(reply, Math.max(timestamp, clock.getCachedTimestamp())));
       case ShardRequest.Cancel cancel -> {
         sharedPages.cancelReads(this, queryId -> queryId == cancel.queryId());
         routeRequest(cancel, proxyTime, replySink);
@@ -202,11 +202,6 @@ final class ProxyConnection implements RpcHandler, PageSource {
   @Override
   public TimeInterval readClusterTime() {
     return clock.readTime();
-  }
-
-  @Override
-  public boolean ownsShard(int shardId) {
-    return findExecutor(shardId) != null && loop.equals(agent.getEventLoop(shardId));
   }
 
   private boolean ownsShards(ShardGroup group) {

@@ -29,7 +29,7 @@ class LeaseGrantorTest {
                       RpcSecurity.from(config))
                   .join(),
               _ -> {});
-      var poll = new ChangePoll(List.of(), List.of(), 0);
+      var poll = new ChangePoll(List.of(), List.of(), 0, 0);
       Polling.waitUntil(
           "a lease is granted",
           () ->

@@ -264,7 +264,7 @@ class SharedPageServiceTest {
     ChangePublisher publisher = simulation.publishers.getFirst();
     var deposed = new ShardPublisher(publisher, 0, 0, () -> 0, Map::of, () -> false);
     deposed.setOwnership(BucketSet.of(0), List.of());
-    var _ = deposed.beginCommit(BucketSet.of(0));
+    var _ = deposed.beginCommit(WrittenKeys.ofBuckets(BucketSet.of(0)));
     deposed.sendAfterDelivery(BucketSet.of(0), ShardReply.Completed.ofCommand("", 0), _ -> {});
     publisher.removeShard(deposed);
     for (int step = 0; step < 2; step++) {
@@ -294,7 +294,7 @@ class SharedPageServiceTest {
   void slowBatchSendsPagesToItsShardOnlyAfterASecond() {
     SharedPageSimulation simulation = createWarmSimulation();
     ShardPublisher shard = simulation.shardPublishers.getFirst();
-    var _ = shard.beginBatch(BucketSet.of(0));
+    var _ = shard.beginBatch(WrittenKeys.ofBuckets(BucketSet.of(0)));
     var replies = new ArrayList<ShardReply>();
     shard.sendAfterDelivery(BucketSet.of(0), ShardReply.Completed.ofCommand("", 0), replies::add);
     for (int step = 0; step < 9; step++) {
@@ -397,7 +397,7 @@ class SharedPageServiceTest {
     SharedPageSimulation simulation = createWarmSimulation();
     ShardPublisher shard = simulation.shardPublishers.getFirst();
     var repliedBuckets = new ArrayList<Integer>();
-    ReplyFence.Commit commit = shard.beginCommit(BucketSet.of(1, 2));
+    ReplyFence.Commit commit = shard.beginCommit(WrittenKeys.ofBuckets(BucketSet.of(1, 2)));
     for (int bucket : List.of(1, 2, 3)) {
       shard.sendAfterDelivery(
           BucketSet.of(bucket),
@@ -407,7 +407,7 @@ class SharedPageServiceTest {
     assertThat(repliedBuckets).containsExactly(3);
 
     shard.invalidateBuckets(BucketSet.of(1));
-    shard.recordWrittenBuckets(BucketSet.of(1));
+    shard.recordWrittenKeys(WrittenKeys.ofBuckets(BucketSet.of(1)));
     commit.finish();
     assertThat(repliedBuckets).containsExactly(3, 2);
 
@@ -423,7 +423,7 @@ class SharedPageServiceTest {
     long otherKeyHash = 1 + Buckets.COUNT;
     var repliedKeyHashes = new ArrayList<Long>();
     shard.invalidateBuckets(BucketSet.of(1));
-    shard.recordWrittenKey(BucketSet.of(1), writtenKeyHash);
+    shard.recordWrittenKeys(WrittenKeys.ofKey(BucketSet.of(1), writtenKeyHash));
     shard.sendAfterDelivery(
         BucketSet.of(1), writtenKeyHash, ShardReply.Completed.ofCommand("", 0), _ -> {});
     for (long keyHash : List.of(writtenKeyHash, otherKeyHash, ShardCall.ANY_KEY)) {

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads the pages through subscribers, over connections that delay messages and break. */
-final class SharedPageSimulation extends PageSimulation implements SubscriberNetwork {
+final class SharedPageSimulation extends PageSimulation implements SubscriberNetwork, PageOrigin {
   /** Each alters messages as if one rule of the revocation protocol were missing. */
   enum Defect {
     NONE,
@@ -58,6 +58,7 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   Defect defect = Defect.NONE;
   int acceptedRevocationCount;
   int confirmationCount;
+  int batchCount;
 
   SharedPageSimulation(
       Random random, int subscriberCount, int shardCount, int maxCacheBytes, int rowCount) {
@@ -184,6 +185,11 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   }
 
   @Override
+  public boolean ownsShard(int shardId) {
+    return false;
+  }
+
+  @Override
   public boolean receivesPages(long partitionHash) {
     return receivesPages;
   }
@@ -287,6 +293,7 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
 
     @Override
     public CompletableFuture<ChangeBatch> pollChanges(ChangePoll poll) {
+      batchCount++;
       return this.<ChangeBatch>callPublisher(
               sink ->
                   publisher.handlePoll(

@@ -75,7 +75,7 @@ class SubscriberConnectionTest {
               new ShardCall(insert, Parameters.EMPTY.withResultFormats(Parameters.BINARY_FORMAT)))
           .join();
       ChangeBatch batch =
-          callOnLoop(() -> connection.pollChanges(new ChangePoll(List.of(), List.of(), 0)));
+          callOnLoop(() -> connection.pollChanges(new ChangePoll(List.of(), List.of(), 0, 0)));
 
       assertThat(batch.changes()).hasAtLeastOneElementOfType(ChangeBatch.PartitionChange.class);
       assertThat(timestamp.get()).isGreaterThan(creationTimestamp);

@@ -9,6 +9,7 @@ import java.util.List;
  * @param formats those of recently read listings, in which writes should return their rows
  * @param minRevocationTimeoutNanos how long the publisher must wait for the next poll before it
  *     revokes leases
+ * @param minBatchIntervalNanos how long after the previous batch the publisher collects changes
  */
 public record ChangePoll(
-    List<Long> uncachedPartitionHashes, List<RowFormat> formats, long minRevocationTimeoutNanos) {}
+    List<Long> uncachedPartitionHashes, List<RowFormat> formats, long minRevocationTimeoutNanos, long minBatchIntervalNanos) {}

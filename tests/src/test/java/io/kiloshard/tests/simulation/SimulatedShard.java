@@ -65,7 +65,7 @@ final class SimulatedShard implements DiskWitness {
             simulation.meters);
     runtime = new ModelRuntime(agent, postgres.startEpoch());
     AgentLoop server =
-        runtime.callOnLoop(() -> new AgentLoop(agent, agentLoop, () -> hostUtilization));
+        runtime.callOnLoop(() -> new AgentLoop(agent, agentLoop, agentLoop, () -> hostUtilization));
     // No exchange runs, so the event loop for them is stopped at once.
     AgentExchanges.install(agent).run();
     agent.addActivationHook(shard -> server.installShard(shard, this));
