@@ -137,6 +137,17 @@ public final class TestCluster implements AutoCloseable {
     return !queryShards("SELECT FROM pg_locks WHERE NOT granted").isEmpty();
   }
 
+  /**
+   * Waits until the shards have deleted the rows of all earlier moves. That deletion starts a
+   * second after a move, and writes to every table that exists by then. A test's table lock would
+   * block it, and with it each move back to that shard.
+   */
+  public void waitUntilMovedRowsAreDeleted() {
+    Polling.waitUntil(
+        "no shard has foreign rows",
+        () -> queryShards("SELECT FROM kiloshard.ownership WHERE has_foreign_rows").isEmpty());
+  }
+
   /** Runs a {@code kiloshard} command with this cluster's --data-dir. */
   public CommandResult tryCommand(String... arguments) {
     List<String> allArguments = new ArrayList<>(List.of(arguments));

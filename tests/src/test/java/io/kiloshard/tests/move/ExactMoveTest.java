@@ -409,6 +409,7 @@ class ExactMoveTest {
    */
   private CompletableFuture<Void> moveUntilLastTable(String target, Connection blocker)
       throws SQLException {
+    cluster.waitUntilMovedRowsAreDeleted();
     Sql.executeSql(connection, "CREATE TABLE z_last (id int)", "INSERT INTO z_last VALUES (1)");
     Sql.executeSql(blocker, "BEGIN", "LOCK sample.z_last IN SHARE MODE");
     var move = CompletableFuture.runAsync(() -> moveHomeBucket(target));

@@ -783,11 +783,6 @@ class SchemaChangeDuringMoveTest {
     Sql.executeSql(source, "ROLLBACK");
     Sql.executeSql(target, "ROLLBACK");
     move.join();
-    Polling.waitUntil(
-        "no shard has foreign rows",
-        () ->
-            cluster
-                .queryShards("SELECT FROM kiloshard.ownership WHERE has_foreign_rows")
-                .isEmpty());
+    cluster.waitUntilMovedRowsAreDeleted();
   }
 }

@@ -51,6 +51,7 @@ class UserExpressionMoveTest {
 
   @BeforeEach
   void createSchema() throws Exception {
+    cluster.waitUntilMovedRowsAreDeleted();
     logOffset = cluster.readLog("agent-0").length();
     connection = cluster.openConnection();
     Sql.executeSql(connection, "CREATE SCHEMA m", "SET search_path = m");
@@ -685,7 +686,7 @@ class UserExpressionMoveTest {
 
     assertThat(readNewLog()).contains("overlapped the update of a moving row");
     assertThat(Sql.queryLong(connection, "SELECT count(*) FROM items")).isZero();
-    Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
+    cluster.waitUntilMovedRowsAreDeleted();
   }
 
   /** Steady writes of both kinds restart every attempt. */
@@ -703,7 +704,7 @@ class UserExpressionMoveTest {
                     "UPDATE parents SET category = 2",
                     "DELETE FROM categories WHERE id = 1"))
         .join();
-    Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
+    cluster.waitUntilMovedRowsAreDeleted();
 
     assertThat(readNewLog()).doesNotContain("overlapped the update of a moving row");
   }
@@ -730,7 +731,7 @@ class UserExpressionMoveTest {
     } finally {
       Sql.executeSql(connection, "DROP TABLE bitmaps");
       move.join();
-      Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
+      cluster.waitUntilMovedRowsAreDeleted();
     }
   }
 
@@ -820,11 +821,7 @@ class UserExpressionMoveTest {
         "the move ends or fails", () -> move.isDone() || readNewLog().contains("The move from"));
     assertThat(readNewLog()).doesNotContain("The move from");
     move.join();
-    Polling.waitUntil("no shard has foreign rows", this::hasNoForeignRows);
-  }
-
-  private boolean hasNoForeignRows() throws SQLException {
-    return cluster.queryShards("SELECT FROM kiloshard.ownership WHERE has_foreign_rows").isEmpty();
+    cluster.waitUntilMovedRowsAreDeleted();
   }
 
   private String readNewLog() throws IOException {

@@ -247,6 +247,7 @@ class ChangeStreamTest {
     assertThat(readChanges()).hasSize(2);
     String bucket = Integer.toString(Buckets.hashInteger(1));
     cluster.runCommand("bucket", "move", bucket, "--to", "shard-0");
+    cluster.waitUntilMovedRowsAreDeleted();
 
     try (Connection source = cluster.openShardConnection("shard-0")) {
       // The move's cleanup waits for this lock before it reaches tickets.
