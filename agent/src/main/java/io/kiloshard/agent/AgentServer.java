@@ -61,7 +61,8 @@ public final class AgentServer implements AutoCloseable {
   private AgentServer(ClusterConfig config, String nodeName) {
     metrics = MetricsServer.start(config, nodeName);
     group = Transport.createEventLoopGroup("agent", config.getInt(Setting.AGENT_EVENT_LOOPS));
-    cacheGroup = Transport.createEventLoopGroup("page-cache", config.getInt(Setting.AGENT_EVENT_LOOPS));
+    cacheGroup =
+        Transport.createEventLoopGroup("page-cache", config.getInt(Setting.AGENT_EVENT_LOOPS));
     clockSampler = ClockSampler.start(config, nodeName, metrics.getRegistry());
     context =
         new AgentContext(

@@ -61,7 +61,7 @@ public final class ChangeCodec {
             .addAllUncachedPartitionHashes(poll.uncachedPartitionHashes())
             .addAllFormats(mapList(poll.formats(), this::createFormatReference))
             .setMinRevocationTimeoutNanos(poll.minRevocationTimeoutNanos())
-.setMinBatchIntervalNanos(poll.minBatchIntervalNanos())
+            .setMinBatchIntervalNanos(poll.minBatchIntervalNanos())
             .build());
   }
 
@@ -70,7 +70,8 @@ public final class ChangeCodec {
     return new ChangePoll(
         List.copyOf(poll.getUncachedPartitionHashesList()),
         mapList(poll.getFormatsList(), this::resolveFormat),
-        poll.getMinRevocationTimeoutNanos(), poll.getMinBatchIntervalNanos());
+        poll.getMinRevocationTimeoutNanos(),
+        poll.getMinBatchIntervalNanos());
   }
 
   public void encodeBatch(ByteBuf output, ChangeBatch batch) {

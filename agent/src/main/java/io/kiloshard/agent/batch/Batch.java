@@ -1,12 +1,12 @@
 package io.kiloshard.agent.batch;
 
-import io.kiloshard.agent.cache.WrittenKeys;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.cache.ReplyFence;
+import io.kiloshard.agent.cache.WrittenKeys;
 import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.WriteSet;

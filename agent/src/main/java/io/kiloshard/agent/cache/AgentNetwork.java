@@ -85,7 +85,8 @@ final class AgentNetwork implements SubscriberNetwork {
               .thenApply(
                   open ->
                       new RpcPublisherConnection(
-                          open, timestamp -> revealedTimestamp = Math.max(revealedTimestamp, timestamp)));
+                          open,
+                          timestamp -> revealedTimestamp = Math.max(revealedTimestamp, timestamp)));
       connections.put(address, connection);
     }
     return connection.thenApply(open -> open);

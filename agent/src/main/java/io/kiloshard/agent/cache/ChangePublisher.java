@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import java.util.concurrent.Executor;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,7 +47,11 @@ public final class ChangePublisher {
    * and its connections are confined to {@code connectorLoop}.
    */
   ChangePublisher(
-      EventLoop loop, PageCache localCache, MeterRegistry registry, AgentConnector connector, Executor connectorLoop) {
+      EventLoop loop,
+      PageCache localCache,
+      MeterRegistry registry,
+      AgentConnector connector,
+      Executor connectorLoop) {
     this.loop = loop;
     this.localCache = localCache;
     revoker = new LeaseRevoker(loop, connector, connectorLoop, subscriptions);

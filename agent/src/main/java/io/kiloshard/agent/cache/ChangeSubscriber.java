@@ -243,7 +243,8 @@ final class ChangeSubscriber {
     return new ChangePoll(
         uncachedHashes,
         List.copyOf(readNanosByFormat.keySet()),
-        backoff.computeTimeoutNanos(nowNanos), throttle.recordBatch(nowNanos));
+        backoff.computeTimeoutNanos(nowNanos),
+        throttle.recordBatch(nowNanos));
   }
 
   void recordSuspension() {

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.agent.cache.ObservedWrite.Change;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.waits.WaitStatistics;
@@ -9,6 +8,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement;
@@ -142,7 +142,8 @@ public final class CommitObserver {
     }
     return publisher.beginCommit(
         transaction != null && transaction.needsReplyFence()
-            ? transaction.keys : new WrittenKeys());
+            ? transaction.keys
+            : new WrittenKeys());
   }
 
   /**

@@ -1,11 +1,11 @@
 package io.kiloshard.agent.cache;
 
-import java.util.concurrent.Executor;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -30,7 +30,11 @@ final class LeaseRevoker {
   private boolean isCheckScheduled;
   private long revocationCount;
 
-  LeaseRevoker(EventLoop loop, AgentConnector connector, Executor connectorLoop, List<Subscription> subscriptions) {
+  LeaseRevoker(
+      EventLoop loop,
+      AgentConnector connector,
+      Executor connectorLoop,
+      List<Subscription> subscriptions) {
     this.loop = loop;
     this.connector = connector;
     this.connectorLoop = connectorLoop;
@@ -67,15 +71,17 @@ final class LeaseRevoker {
     var result = new CompletableFuture<Void>();
     var missingCount = new AtomicInteger(WitnessTerm.computeMajority(term.witnesses().size()));
     for (LoopAddress witness : term.witnesses()) {
-      connectorLoop.execute(() -> connector
-          .connect(witness)
-          .thenCompose(connection -> connection.revokeLeases(revocation))
-          .thenAccept(
-              isAccepted -> {
-                if (isAccepted && missingCount.decrementAndGet() == 0) {
-                  result.complete(null);
-                }
-              }));
+      connectorLoop.execute(
+          () ->
+              connector
+                  .connect(witness)
+                  .thenCompose(connection -> connection.revokeLeases(revocation))
+                  .thenAccept(
+                      isAccepted -> {
+                        if (isAccepted && missingCount.decrementAndGet() == 0) {
+                          result.complete(null);
+                        }
+                      }));
     }
     return result.thenRunAsync(() -> revocationCount++, loop);
   }

@@ -2,7 +2,6 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.cache.ObservedWrite.Change;
 import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.routing.BucketSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -74,8 +74,7 @@ final class SharedPageService {
         .register(registry);
   }
 
-  void readPage(
-      PageOrigin origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+  void readPage(PageOrigin origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
     var read =
         new SharedPageRead(
             subscriber, origin, request, ++lastQueryId, loop.ticker().nanoTime(), replySink);

@@ -1,8 +1,7 @@
 package io.kiloshard.agent.cache;
 
-import java.util.concurrent.TimeUnit;
-import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.kiloshard.core.shard.WrittenRow;
 import io.netty.channel.EventLoop;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -35,11 +35,16 @@ public final class AgentLoop {
 
   /** {@code cacheLoop} runs the shared page cache, and may be {@code loop} itself. */
   public AgentLoop(AgentContext agent, EventLoop loop, EventLoop cacheLoop) {
-    this(agent, loop, cacheLoop, CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0);
+    this(
+        agent,
+        loop,
+        cacheLoop,
+        CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0);
   }
 
   /** {@code hostUtilization} returns the busy share of the CPUs since its last call. */
-  public AgentLoop(AgentContext agent, EventLoop loop, EventLoop cacheLoop, DoubleSupplier hostUtilization) {
+  public AgentLoop(
+      AgentContext agent, EventLoop loop, EventLoop cacheLoop, DoubleSupplier hostUtilization) {
     this.agent = agent;
     this.loop = loop;
     ClusterConfig config = agent.getConfig();

@@ -132,7 +132,10 @@ final class ProxyConnection implements RpcHandler, PageSource {
               this, read, reply -> replySink.sendReply(reply, findNewestTimestamp(read.group())));
       case ShardRequest.ReadSharedPage read ->
           sharedPages.readPage(
-              this, read.page(), (reply, timestamp) -> replySink.sendReply(reply, Math.max(timestamp, clock.getCachedTimestamp())));
+              this,
+              read.page(),
+              (reply, timestamp) ->
+                  replySink.sendReply(reply, Math.max(timestamp, clock.getCachedTimestamp())));
       case ShardRequest.Cancel cancel -> {
         sharedPages.cancelReads(this, queryId -> queryId == cancel.queryId());
         routeRequest(cancel, proxyTime, replySink);

@@ -12,8 +12,7 @@ class BatchThrottleTest {
   private static final int KEY_COUNT = 100;
 
   private final SharedPageSimulation simulation =
-      new SharedPageSimulation(
-          new Random(1), 1, AGENT_COUNT, AGENT_COUNT, 1 << 24, 3 * KEY_COUNT);
+      new SharedPageSimulation(new Random(1), 1, AGENT_COUNT, AGENT_COUNT, 1 << 24, 3 * KEY_COUNT);
 
   @Test
   void busyListingGetsFewerBatchesUntilItsWritesBecomeRare() {

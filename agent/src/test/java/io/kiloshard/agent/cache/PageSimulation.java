@@ -129,7 +129,8 @@ class PageSimulation implements PageSource {
                         channel.eventLoop(),
                         index == 0 ? service.getCache() : new PageCache(channel.eventLoop(), 0),
                         new SimpleMeterRegistry(),
-                        witness -> connectToWitness(index, witness), Runnable::run))
+                        witness -> connectToWitness(index, witness),
+                        Runnable::run))
             .toList();
     IntStream.range(0, shardCount).forEach(_ -> addShard());
     boolean isSkewed = random.nextInt(4) == 0;

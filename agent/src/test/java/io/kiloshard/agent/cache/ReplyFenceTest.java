@@ -104,7 +104,10 @@ class ReplyFenceTest {
           .shardPublishers
           .get(simulation.moves.getOwner(0))
           .sendAfterDelivery(
-              BUCKET, keyHash, ShardReply.Completed.ofCommand("", 0), _ -> repliedKeys.add(keyHash));
+              BUCKET,
+              keyHash,
+              ShardReply.Completed.ofCommand("", 0),
+              _ -> repliedKeys.add(keyHash));
     }
     return repliedKeys;
   }

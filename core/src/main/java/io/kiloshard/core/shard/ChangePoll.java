@@ -12,4 +12,7 @@ import java.util.List;
  * @param minBatchIntervalNanos how long after the previous batch the publisher collects changes
  */
 public record ChangePoll(
-    List<Long> uncachedPartitionHashes, List<RowFormat> formats, long minRevocationTimeoutNanos, long minBatchIntervalNanos) {}
+    List<Long> uncachedPartitionHashes,
+    List<RowFormat> formats,
+    long minRevocationTimeoutNanos,
+    long minBatchIntervalNanos) {}
