@@ -1,5 +1,6 @@
 package io.kiloshard.agent.durability;
 
+import io.kiloshard.core.cpu.TimeSlice;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
@@ -67,6 +68,8 @@ final class CommitLog implements AutoCloseable {
 
   CommitLog(Path directory) {
     this.directory = directory;
+    // Each record wakes the writer several times, and it would wait behind a backend each time.
+    writer.execute(TimeSlice::shortenForCurrentThread);
     try {
       commitsByShardId.putAll(ShardRecordFiles.readFiles(directory));
       replayFiles();
