@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.core.cpu.TimeSlice;
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -156,11 +157,23 @@ public final class AgentServer implements AutoCloseable {
     return Objects.requireNonNull(loops.get(loop));
   }
 
+  private @Nullable EventLoopGroup startSocketLoops() {
+    int threadCount = context.getConfig().getInt(Setting.AGENT_SOCKET_THREADS);
+    if (threadCount == 0) {
+      return null;
+    }
+    EventLoopGroup socketLoops = Transport.createEventLoopGroup("socket", threadCount);
+    socketLoops.forEach(loop -> loop.execute(TimeSlice::shortenForCurrentThread));
+    closeActions.add(() -> Transport.stopEventLoopGroup(socketLoops));
+    return socketLoops;
+  }
+
   private void startServing() {
     NodeConfig node = context.getConfig().getNode(context.getName());
     server =
         RpcServer.start(
             context.getEventLoops(),
+            startSocketLoops(),
             node.getListenAddress(node.rpcPort()),
             RpcSecurity.from(context.getConfig()),
             context.getControlMethods(),

@@ -71,6 +71,8 @@ public enum Setting {
   SHARD_BATCH_SCHEDULING(true),
   /** Event loop threads of each agent. A proxy with another value is served more slowly. */
   AGENT_EVENT_LOOPS(1, 1, 64),
+  /** Threads that read and write an agent's TCP connections instead of its event loops. */
+  AGENT_SOCKET_THREADS(0, 0, 64),
   /** Whether processes on an agent's host reach it through a Unix socket instead of TCP. */
   AGENT_LOCAL_SOCKET(true),
   /** Whether a busy event loop of an agent or a proxy stays on one CPU. */

@@ -1,5 +1,6 @@
 package io.kiloshard.core.net;
 
+import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the messages of one event loop iteration in one buffer and writes it with one system
- * call, after the loop has processed all ready sockets. Confined to the channel's event loop.
+ * call, after the loop has processed all ready sockets. Confined to that loop, which need not be the channel's.
  */
 public final class CoalescingWriter {
   private static final int INITIAL_CAPACITY_BYTES = 4096;
@@ -17,11 +18,13 @@ public final class CoalescingWriter {
   private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
 
   private final Channel channel;
+  private final Executor loop;
   private final Runnable flushTask = this::runScheduledFlush;
   private @Nullable ByteBuf buffer;
   private boolean flushScheduled;
 
-  public CoalescingWriter(Channel channel) {
+  public CoalescingWriter(Channel channel, Executor loop) {
+    this.loop = loop;
     this.channel = channel;
   }
 
@@ -35,7 +38,7 @@ public final class CoalescingWriter {
     }
     if (!flushScheduled) {
       flushScheduled = true;
-      channel.eventLoop().execute(flushTask);
+      loop.execute(flushTask);
     }
     if (buffer == null) {
       buffer = channel.alloc().ioBuffer(INITIAL_CAPACITY_BYTES);
@@ -62,21 +65,31 @@ public final class CoalescingWriter {
 
   /** Writes the collected bytes now. They are discarded if the channel is closed. */
   public void flush() {
-    queueBuffer();
-    channel.flush();
+    ByteBuf collected = takeBuffer();
+    if (collected == null) {
+      channel.flush();
+    } else {
+      // From another thread, this is one task instead of two.
+      channel.writeAndFlush(collected, channel.voidPromise());
+    }
   }
 
   private void queueBuffer() {
-    ByteBuf collected = buffer;
-    if (collected == null) {
-      return;
-    }
-    buffer = null;
-    if (channel.isActive() && collected.isReadable()) {
+    ByteBuf collected = takeBuffer();
+    if (collected != null) {
       channel.write(collected, channel.voidPromise());
-    } else {
-      collected.release();
     }
+  }
+
+  /** Returns null if there is nothing to write. */
+  private @Nullable ByteBuf takeBuffer() {
+    ByteBuf collected = buffer;
+    buffer = null;
+    if (collected != null && !(channel.isActive() && collected.isReadable())) {
+      collected.release();
+      return null;
+    }
+    return collected;
   }
 
   /** Returns the number of appended bytes that the socket has not yet accepted. */

@@ -1,5 +1,8 @@
 package io.kiloshard.core.rpc;
 
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.EventLoopGroup;
+import java.util.function.BiConsumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -9,23 +12,27 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Moves an accepted connection to the event loop that its client asks for, so that no request
  * crosses threads. A first byte of 128 + N selects loop N modulo the loop count. Neither TLS nor a
  * frame starts with such a byte, and without it the connection stays on loop 0.
+ *
+ * <p>With socket loops, a TCP connection that selects a loop moves to one of those instead, and only
+ * its handler runs on the selected loop.
  */
 final class LoopSelector extends ChannelInboundHandlerAdapter {
   private static final int MARKER = 0x80;
   private static final long TIMEOUT_SECONDS = 10;
 
   private final List<EventLoop> loops;
-  private final Consumer<Channel> initializer;
+  private final @Nullable EventLoopGroup socketLoops;
+  private final BiConsumer<Channel, EventLoop> initializer;
   private @Nullable Future<?> timeout;
 
-  LoopSelector(List<EventLoop> loops, Consumer<Channel> initializer) {
+  LoopSelector(List<EventLoop> loops, @Nullable EventLoopGroup socketLoops, BiConsumer<Channel, EventLoop> initializer) {
+    this.socketLoops = socketLoops;
     this.loops = loops;
     this.initializer = initializer;
   }
@@ -69,14 +76,19 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
     boolean hasMarker = bytes.getUnsignedByte(bytes.readerIndex()) >= MARKER;
     int loopIndex = hasMarker ? (bytes.readUnsignedByte() - MARKER) % loops.size() : 0;
     Channel channel = context.channel();
+    EventLoop handlerLoop = loops.get(loopIndex);
+    EventLoop socketLoop =
+        hasMarker && socketLoops != null && channel instanceof SocketChannel
+            ? socketLoops.next()
+            : handlerLoop;
     channel.pipeline().remove(this);
     Runnable start =
         () -> {
-          initializer.accept(channel);
+          initializer.accept(channel, handlerLoop);
           channel.pipeline().fireChannelActive().fireChannelRead(bytes).fireChannelReadComplete();
           channel.config().setAutoRead(true);
         };
-    if (loopIndex == 0) {
+    if (socketLoop.inEventLoop()) {
       start.run();
 
     } else {
@@ -84,8 +96,7 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
           .deregister()
           .addListener(
               _ ->
-                  loops
-                      .get(loopIndex)
+                  socketLoop
                       .register(channel)
                       .addListener(
                           registration -> {

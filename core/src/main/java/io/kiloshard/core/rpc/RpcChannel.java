@@ -1,5 +1,6 @@
 package io.kiloshard.core.rpc;
 
+import io.netty.channel.EventLoop;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.CoalescingWriter;
@@ -53,7 +54,7 @@ final class RpcChannel extends ByteToMessageDecoder {
   private static final int HEARTBEAT_INTERVAL_TICKS = 3;
   private static final int READ_TIMEOUT_TICKS = 12;
 
-  /** Receives the events of one channel on its event loop. */
+  /** Receives the events of one channel on the event loop of its handler. */
   interface Listener {
     void handleAuthenticated();
 
@@ -76,9 +77,9 @@ final class RpcChannel extends ByteToMessageDecoder {
   private int ticksSinceWrite;
   private long previousPendingBytes;
 
-  RpcChannel(Channel channel, RpcSecurity security, boolean isClient, Listener listener) {
+  RpcChannel(Channel channel, EventLoop loop, RpcSecurity security, boolean isClient, Listener listener) {
     this.channel = channel;
-    this.writer = new CoalescingWriter(channel);
+    this.writer = new CoalescingWriter(channel, loop);
     this.handshake = new Handshake(security, isClient);
     this.isClient = isClient;
     this.listener = listener;
@@ -187,8 +188,8 @@ final class RpcChannel extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     var timer =
-        channel
-            .eventLoop()
+        context
+            .executor()
             .scheduleWithFixedDelay(
                 this::checkLiveness, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));

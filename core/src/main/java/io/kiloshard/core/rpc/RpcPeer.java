@@ -11,16 +11,19 @@ import org.jspecify.annotations.Nullable;
 /** The server end of a connection. Confined to {@link #getEventLoop}. */
 public final class RpcPeer {
   private final Channel socket;
+  private final EventLoop loop;
   private final RpcChannel channel;
 
   RpcPeer(
       Channel socket,
+      EventLoop loop,
       RpcSecurity security,
       ControlMethods methods,
       Function<RpcPeer, RpcHandler> handlerFactory) {
     this.socket = socket;
+    this.loop = loop;
     this.channel =
-        new RpcChannel(socket, security, false, new ChannelListener(methods, handlerFactory));
+        new RpcChannel(socket, loop, security, false, new ChannelListener(methods, handlerFactory));
   }
 
   /**
@@ -54,7 +57,7 @@ public final class RpcPeer {
   }
 
   public EventLoop getEventLoop() {
-    return socket.eventLoop();
+    return loop;
   }
 
   public boolean isOpen() {

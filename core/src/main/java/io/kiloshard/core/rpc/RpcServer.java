@@ -1,5 +1,8 @@
 package io.kiloshard.core.rpc;
 
+import io.netty.channel.ChannelHandlerContext;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.TlsHandshakes;
@@ -18,7 +21,6 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,29 +65,35 @@ public final class RpcServer implements AutoCloseable {
       RpcSecurity security,
       ControlMethods methods,
       Function<RpcPeer, RpcHandler> handlerFactory) {
-    return start(group, List.of(), address, security, methods, handlerFactory);
+    return start(group, List.of(), null, address, security, methods, handlerFactory);
   }
 
-  /** Starts a server whose clients choose one of {@code loops}. Control calls may use any. */
+  /**
+   * Starts a server whose clients choose one of {@code loops}. Control calls may use any.
+   *
+   * @param socketLoops if not null, these do the system calls and the TLS of TCP connections
+   */
   public static RpcServer start(
       List<EventLoop> loops,
+      @Nullable EventLoopGroup socketLoops,
       InetSocketAddress address,
       RpcSecurity security,
       ControlMethods methods,
       Function<RpcPeer, RpcHandler> handlerFactory) {
-    return start(loops.getFirst(), loops, address, security, methods, handlerFactory);
+    return start(loops.getFirst(), loops, socketLoops, address, security, methods, handlerFactory);
   }
 
   private static RpcServer start(
       EventLoopGroup group,
       List<EventLoop> loops,
+      @Nullable EventLoopGroup socketLoops,
       InetSocketAddress address,
       RpcSecurity security,
       ControlMethods methods,
       Function<RpcPeer, RpcHandler> handlerFactory) {
     var channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
-    Consumer<Channel> addHandlers =
-        socket -> serveChannel(socket, security, methods, handlerFactory);
+    BiConsumer<Channel, EventLoop> addHandlers =
+        (socket, loop) -> serveChannel(socket, loop, security, methods, handlerFactory);
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
@@ -93,9 +101,9 @@ public final class RpcServer implements AutoCloseable {
             channels.add(socket);
             if (!loops.isEmpty()) {
               socket.config().setAutoRead(false);
-              socket.pipeline().addLast(new LoopSelector(loops, addHandlers));
+              socket.pipeline().addLast(new LoopSelector(loops, socketLoops, addHandlers));
             } else {
-              addHandlers.accept(socket);
+              addHandlers.accept(socket, socket.eventLoop());
             }
           }
         };
@@ -107,9 +115,10 @@ public final class RpcServer implements AutoCloseable {
         channels, (InetSocketAddress) serverChannel.localAddress(), group, initializer);
   }
 
-  /** Adds the handlers that serve an accepted connection. */
+  /** Adds the handlers that serve an accepted connection. Its requests run on {@code loop}. */
   public static void serveChannel(
       Channel socket,
+      EventLoop loop,
       RpcSecurity security,
       ControlMethods methods,
       Function<RpcPeer, RpcHandler> handlerFactory) {
@@ -120,7 +129,7 @@ public final class RpcServer implements AutoCloseable {
           .addLast(
               tls.newHandler(socket.alloc(), TlsHandshakes.SHARED.createServerExecutor(socket)));
     }
-    socket.pipeline().addLast(new RpcPeer(socket, security, methods, handlerFactory).getChannel());
+    socket.pipeline().addLast(loop, new RpcPeer(socket, loop, security, methods, handlerFactory).getChannel());
   }
 
   /**
@@ -161,11 +170,11 @@ public final class RpcServer implements AutoCloseable {
           .eventLoop()
           .execute(
               () -> {
-                RpcChannel channel = socket.pipeline().get(RpcChannel.class);
-                if (channel == null) {
+                ChannelHandlerContext context = socket.pipeline().context(RpcChannel.class);
+                if (context == null) {
                   socket.close();
                 } else {
-                  channel.sendGoAway();
+                  context.executor().execute(((RpcChannel) context.handler())::sendGoAway);
                 }
               });
     }
