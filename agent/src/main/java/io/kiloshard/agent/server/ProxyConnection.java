@@ -5,7 +5,6 @@ import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
 import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.cache.SubscriberConnection;
-import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -239,8 +238,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
           reply -> {
             long timestamp =
                 RevealedCommits.findNewestTimestamp(getClock(executor), request, reply);
-            sendOnceRecorded(
-                executor, sent -> replySink.sendReply(sent, timestamp), request, reply);
+            sendUnderLease(executor, sent -> replySink.sendReply(sent, timestamp), request, reply);
           });
     }
   }
@@ -251,27 +249,6 @@ final class ProxyConnection implements RpcHandler, PageSource {
         && execute.transaction() != null
         && executor.acceptsNewWork()
         && executor.getResources().isolation().getCuts().hasCut(execute.transaction().cutId());
-  }
-
-  /** Holds the acknowledgement of a commit until the agent's disk is a witness of it. */
-  private void sendOnceRecorded(
-      ShardExecutor executor,
-      Consumer<ShardReply> replySink,
-      ShardRequest request,
-      ShardReply reply) {
-    boolean isPrepare =
-        request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.PREPARE;
-    if (!isPrepare
-        && reply instanceof ShardReply.Completed completed
-        && completed.commitCounter() != 0) {
-      getWaits(executor)
-          .measureWait(
-              WaitReason.COMMIT_RECORD,
-              executor.getRuntime().getService(CommitRecorder.class).recordCommits())
-          .thenRun(() -> sendUnderLease(executor, replySink, request, reply));
-    } else {
-      sendUnderLease(executor, replySink, request, reply);
-    }
   }
 
   @Override

@@ -85,8 +85,9 @@ public final class ShardExecutor {
     exchanges.handleRequest(origin, request, replySink, requestExecutor);
   }
 
-  private void executeRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
+  private void executeRequest(Object origin, ShardRequest request, Consumer<ShardReply> finalSink) {
     RequestRegistry requests = shard.requests();
+    var replySink = new CommitRecordWait(shard, request, finalSink);
     switch (request) {
       case Execute execute ->
           shard
@@ -94,7 +95,7 @@ public final class ShardExecutor {
               .observeStatement(
                   execute,
                   holdUntilDurable(execute, replySink),
-                  (observed, sink) -> statements.executeStatement(origin, observed, sink));
+                  (observed, sink) -> statements.executeStatement(origin, observed, replySink.overlapWith(sink)));
       case ShardRequest.ReadPage _, ShardRequest.ReadSharedPage _ ->
           throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe -> statements.describeStatement(origin, describe, replySink);
@@ -116,7 +117,7 @@ public final class ShardExecutor {
       case End end ->
           transactions.endTransaction(
               requests.createRequest(
-                  WaitReason.COMMIT, shard.writes().delayEndReply(end.transactionId(), replySink)),
+                  WaitReason.COMMIT, replySink.overlapWith(shard.writes().delayEndReply(end.transactionId(), replySink))),
               end);
       case ShardRequest.Cancel cancel -> {
         var error =

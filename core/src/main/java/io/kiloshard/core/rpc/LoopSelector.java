@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * crosses threads. A first byte of 128 + N selects loop N modulo the loop count. Neither TLS nor a
  * frame starts with such a byte, and without it the connection stays on loop 0.
  *
- * <p>With socket loops, a TCP connection that selects a loop moves to one of those instead, and only
+ * <p>With socket loops, a TCP connection moves to one of those instead, and only
  * its handler runs on the selected loop.
  */
 final class LoopSelector extends ChannelInboundHandlerAdapter {
@@ -78,7 +78,7 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
     Channel channel = context.channel();
     EventLoop handlerLoop = loops.get(loopIndex);
     EventLoop socketLoop =
-        hasMarker && socketLoops != null && channel instanceof SocketChannel
+        socketLoops != null && channel instanceof SocketChannel
             ? socketLoops.next()
             : handlerLoop;
     channel.pipeline().remove(this);
