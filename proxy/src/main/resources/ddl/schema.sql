@@ -188,9 +188,13 @@ WITH RECURSIVE user_check AS MATERIALIZED (
             ORDER BY a.attnum) AS attributes,
          ARRAY(
            SELECT json_build_object('name', relname, 'keys', keys, 'primary', indisprimary,
-                                    'unique', indisunique AND is_plain)
+                                    'unique', indisunique AND is_plain AND indisvalid)
              FROM user_index
-            WHERE indrelid = c.oid AND indisvalid AND indpred IS NULL AND keys IS NOT NULL
+            WHERE indrelid = c.oid AND indpred IS NULL AND keys IS NOT NULL
+              -- ON ONLY creates an invalid index, to which a dump attaches the partitions' indexes last.
+              AND (indisvalid OR c.relkind = 'p' AND (NOT indisunique OR indisprimary AND NOT EXISTS (
+                     SELECT FROM pg_partition_tree(c.oid) WHERE isleaf AND NOT EXISTS (
+                       SELECT FROM pg_catalog.pg_index k WHERE k.indrelid = relid AND k.indisprimary))))
               AND relam = (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'btree')
             ORDER BY relname) AS indexes,
          ARRAY(

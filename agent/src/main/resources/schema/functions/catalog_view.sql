@@ -134,7 +134,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     JOIN pg_class i ON i.oid = indexrelid
     JOIN pg_namespace n ON n.oid = i.relnamespace
     JOIN kiloshard.list_tables() ON table_schema = nspname AND i.relname = ANY (global_indexes)
-    JOIN pg_constraint c ON conrelid = indrelid AND contype = 'p' AND conindid <> indexrelid
+    JOIN pg_constraint c ON coalesce(pg_partition_root(conrelid), conrelid) = indrelid AND contype = 'p' AND conindid <> indexrelid
    WHERE kiloshard.shows_placement()
 $$;
 

@@ -30,3 +30,16 @@ END
 $$;
 
 GRANT SELECT (version) ON kiloshard.catalog TO PUBLIC;
+
+-- Tells the inserted rows of an upsert from the updated ones. Must be volatile, to see the row.
+CREATE OR REPLACE FUNCTION kiloshard.is_inserted_row(relation oid, tuple_id tid) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  is_inserted boolean;
+BEGIN
+  IF (SELECT relispartition AND relkind = 'r' FROM pg_class WHERE oid = relation) THEN
+    EXECUTE format('SELECT xmax = 0 FROM %s WHERE ctid = $1', relation::regclass) INTO is_inserted USING tuple_id;
+  END IF;
+  RETURN is_inserted IS TRUE;
+END
+$$;

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.index;
 
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.catalog.SqlText;
@@ -131,7 +132,7 @@ final class EntrySender {
     sendCall(destination, buckets, new ShardCall(store.checked(), Parameters.ofText(entries)))
         .exceptionallyCompose(
             failure ->
-                SqlException.from(failure).mayBeDomainViolation()
+                SqlState.mayBeViolation(SqlException.from(failure).getSqlState())
                     ? sendCall(
                         destination,
                         buckets,

@@ -81,6 +81,7 @@ public final class IndexFeed {
 
   private List<Outbox> outboxes = List.of();
   private long schemaVersion = -1;
+  private long catalogVersion = -1;
   private List<BucketOwner> owners = List.of();
   private final long[] ownerEpochs = new long[Buckets.COUNT];
   private BucketSet ownedBuckets = BucketSet.EMPTY;
@@ -186,7 +187,7 @@ public final class IndexFeed {
               return runtime.getGate().getKnownOwners();
             });
     Catalog catalog = runtime.getCatalog();
-    if (catalog.schemaVersion() != schemaVersion || !currentOwners.equals(owners)) {
+    if (catalog.version() != catalogVersion || !currentOwners.equals(owners)) {
       loadState(catalog, currentOwners);
     }
     drainOutboxes(/* isReady= */ true, Long.MAX_VALUE);
@@ -240,6 +241,7 @@ public final class IndexFeed {
             .map(index -> new Outbox(catalog, index))
             .toList();
     schemaVersion = catalog.schemaVersion();
+    catalogVersion = catalog.version();
     owners = currentOwners;
     owners.forEach(owner -> ownerEpochs[owner.bucket()] = owner.epoch());
     ownedBuckets =

@@ -33,7 +33,7 @@ public record Catalog(
   public Catalog {
     Json.checkFormatVersion("the catalog", formatVersion, FORMAT_VERSION);
     shardIds = shardIds.stream().sorted().toList();
-    tables = List.copyOf(tables);
+    tables = TableList.copyOf(tables);
     views = List.copyOf(views);
     routines = Objects.requireNonNullElse(routines, List.of());
     timeTypeNames = List.copyOf(timeTypeNames);
@@ -206,7 +206,12 @@ public record Catalog(
   }
 
   public Optional<Table> findTable(TableName name) {
-    return tables.stream().filter(table -> table.name().equals(name)).findAny();
+    return TableList.copyOf(tables).findTable(name);
+  }
+
+  /** Returns the top-level table of a partition, and otherwise {@code table} itself. */
+  public Table getPartitionRoot(Table table) {
+    return Optional.ofNullable(table.findPartitionRoot()).flatMap(this::findTable).orElse(table);
   }
 
   /** Resolves the parts of a name as PostgreSQL does: in its schema, else along the search path. */

@@ -1,5 +1,6 @@
 package io.kiloshard.core.catalog;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.config.ClusterConfig;
@@ -24,6 +25,9 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
 
   /** A B-tree accepts 2,704 bytes, with its own header and the bookkeeping columns. */
   private static final int MAX_ENTRY_BYTES = 2600;
+
+  private static final String ENTRY_OPTIONS =
+      "autovacuum_vacuum_scale_factor = 0.005, autovacuum_vacuum_insert_scale_factor = 0.005";
 
   /** Returns all indexes of {@code catalog}, also those that are not ready or have no outbox. */
   public static Stream<GlobalIndexSql> listIndexes(Catalog catalog) {
@@ -54,17 +58,18 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
    * An index-only scan needs the visibility map, which only VACUUM sets.
    *
    * @param baseTypeNames by column, for those whose domain could reject the value of an old row
+   * @param partitionKey the table's, in the entries' column names, or null if it has no partitions
    */
-  public String formatCreateEntries(Map<String, String> baseTypeNames) {
+  public String formatCreateEntries(Map<String, String> baseTypeNames, @Nullable String partitionKey) {
     return """
         CREATE TABLE %s (%s, bucket int2, is_deleted bool, owner_epoch int8, version int8, PRIMARY KEY (%s) INCLUDE (%s))
-          WITH (autovacuum_vacuum_scale_factor = 0.005, autovacuum_vacuum_insert_scale_factor = 0.005)"""
+          %s"""
         .formatted(
             index.entries().toSql(),
             formatDefinitions(listColumns(), baseTypeNames),
             formatKeys(),
-            Stream.concat(listValueColumns().stream(), Stream.of("bucket", "is_deleted"))
-                .collect(joining(", ")));
+            Stream.concat(listValueColumns().stream(), Stream.of("bucket", "is_deleted")).collect(joining(", ")),
+            partitionKey == null ? "WITH (" + ENTRY_OPTIONS + ")" : "PARTITION BY " + partitionKey);
   }
 
   /**
@@ -80,8 +85,8 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         .formatted(getOutbox(), getOutboxKeyType(), formatDefinitions(index.columns(), Map.of()));
   }
 
-  /** Returns what follows the creation of the tables. */
-  public List<String> listSetupStatements() {
+  /** Returns what follows the creation of the tables, in {@code catalogVersion}. */
+  public List<String> listSetupStatements(long catalogVersion) {
     String name = index.entries().name();
     String target = table.name().toSql();
     String function = index.entries().toSql();
@@ -95,14 +100,48 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         "CREATE TRIGGER %s_rows AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %s()"
             .formatted(name, target, function),
         "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s_rows".formatted(target, name),
+        isPartitioned() ? formatUpdatePartitions(catalogVersion) :
         "CREATE TRIGGER %s_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION %s()"
             .formatted(name, target, function));
   }
 
+  /** Tests whether each partition of the table has a partition of the entries with its bounds. */
+  public boolean isPartitioned() {
+    return table.hasTrait(Table.Trait.PARTITIONED);
+  }
+
+  /** Selects the second argument of {@link #formatCreateEntries}. */
+  public String formatSelectPartitionKey() {
+    return "SELECT kiloshard.format_entry_partition_key(%s, %s)"
+        .formatted(SqlText.quoteLiteral(table.name().toSql()), formatColumnNames());
+  }
+
+  /** Creates and drops partitions of the entries. {@code catalogVersion} makes new names unique. */
+  public String formatUpdatePartitions(long catalogVersion) {
+    return "SELECT kiloshard.update_entry_partitions(%s, %s, %s, %s, %s)"
+        .formatted(
+            SqlText.quoteLiteral(table.name().toSql()),
+            SqlText.quoteLiteral(index.entries().name()),
+            formatColumnNames(),
+            SqlText.quoteLiteral(ENTRY_OPTIONS),
+            catalogVersion);
+  }
+
+  private String formatColumnNames() {
+    return SqlText.quoteLiteral(SqlText.formatArray(index.columns().stream()));
+  }
+
   /** Creates or replaces the trigger function, which names the table's columns. */
   public String formatCreateFunction() {
+    String truncation =
+        isPartitioned()
+            ? "'TRUNCATE %s.', TG_ARGV[0]".formatted(index.entries().schema())
+            // Without the check in formatStoreEntries, a TRUNCATE could precede an entry in flight.
+            : "%s, TG_RELID::regclass, %s".formatted(
+                SqlText.quoteLiteral(
+                    "INSERT INTO %s SELECT %s FROM ".formatted(getOutbox(), formatRecord("t"))),
+                SqlText.quoteLiteral(" t WHERE " + formatIsIndexed("t")));
     // Moves and imports both write as replicas, but only a move brings its own outbox records.
-    // A TRUNCATE of the entries could precede an entry that is already on its way.
     String body =
         """
         BEGIN
@@ -113,10 +152,10 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
           ELSIF TG_OP = 'DELETE' THEN
             %3$s
           ELSIF TG_OP = 'TRUNCATE' THEN
-            EXECUTE pg_catalog.concat(%4$s, TG_RELID::regclass, %5$s);
-          ELSIF ROW(%6$s)::record *<> ROW(%7$s)::record THEN
+            EXECUTE pg_catalog.concat(%4$s);
+          ELSIF ROW(%5$s)::record *<> ROW(%6$s)::record THEN
             %2$s
-            IF ROW(%8$s)::record *<> ROW(%9$s)::record THEN
+            IF ROW(%7$s)::record *<> ROW(%8$s)::record THEN
               %3$s
             END IF;
           END IF;
@@ -125,10 +164,7 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
             .formatted(
                 ClusterConfig.IMPORT_USER_NAME,
                 formatInsertRecord("NEW", formatEntryCondition("NEW")),
-                formatInsertRecord("OLD", formatIsIndexed("OLD")),
-                SqlText.quoteLiteral(
-                    "INSERT INTO %s SELECT %s FROM ".formatted(getOutbox(), formatRecord("t"))),
-                SqlText.quoteLiteral(" t WHERE " + formatIsIndexed("t")),
+                formatInsertRecord("OLD", formatIsIndexed("OLD")), truncation,
                 formatColumns("OLD", listColumns()),
                 formatColumns("NEW", listColumns()),
                 formatColumns("OLD", index.columns()),
@@ -201,8 +237,19 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         .formatted(getOutbox(), getOutboxKeyType());
   }
 
-  /** Stores the entries of the array $1, unless newer versions of them exist. */
-  public String formatStoreEntries() {
+  /**
+   * Stores the entries of the array $1, unless newer versions of them exist. It can wait for the
+   * lock of a partition while that is truncated or replaced, and so then fails unless the shard
+   * still has the version of {@code catalog}.
+   */
+  public String formatStoreEntries(Catalog catalog) {
+    return isPartitioned()
+        ? "WITH stored AS (%s RETURNING 1) SELECT kiloshard.check_catalog_version(%s) FROM (SELECT pg_catalog.count(*) FROM stored) s"
+            .formatted(formatUpsertEntries(), catalog.version())
+        : formatUpsertEntries();
+  }
+
+  private String formatUpsertEntries() {
     Stream<String> columns =
         Stream.concat(
             listEntryColumns().stream(),
@@ -228,9 +275,11 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
    */
   public String formatDeleteTombstones(Catalog catalog, int limit) {
     return """
-        DELETE FROM %s WHERE ctid = ANY (ARRAY(
-          SELECT ctid FROM %s AND pg_catalog.age(xmin) > pg_catalog.age($2::xid) AND version >= $3
-           ORDER BY version LIMIT %s FOR UPDATE SKIP LOCKED)) RETURNING version"""
+        WITH expired AS MATERIALIZED (
+          SELECT tableoid, ctid FROM %2$s AND pg_catalog.age(xmin) > pg_catalog.age($2::xid) AND version >= $3
+           ORDER BY version LIMIT %3$s FOR UPDATE SKIP LOCKED)
+        DELETE FROM %1$s WHERE ctid = ANY (ARRAY(SELECT ctid FROM expired))
+           AND ((tableoid, ctid) IN (SELECT * FROM expired)) IS TRUE RETURNING version"""
         .formatted(index.entries().toSql(), formatTombstones(catalog), limit);
   }
 

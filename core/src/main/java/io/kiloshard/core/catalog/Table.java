@@ -51,7 +51,13 @@ public record Table(
     /** Has a user's trigger, which may change the new row and write other rows of its bucket. */
     TRIGGERS,
     /** Its triggers write no other row, and assign no column by which pages are cached. */
-    ROW_LOCAL_TRIGGERS
+    ROW_LOCAL_TRIGGERS,
+    /**
+     * Is a top-level table whose partitions have only the triggers and foreign keys that it
+     * declares. A write that names it then declares no partition, and a read of one also declares
+     * this table.
+     */
+    UNIFORM_PARTITIONS
   }
 
   /** A catalog of format version 1 lacks the last three lists. */
@@ -170,8 +176,24 @@ public record Table(
   public boolean hasIndirectWrites() {
     return hasCascades
         || hasTrait(Trait.TRIGGERS) && !hasTrait(Trait.ROW_LOCAL_TRIGGERS)
-        || hasTrait(Trait.PARTITIONED)
-        || hasTrait(Trait.PARTITION);
+        || hasUnknownPartitionEffects();
+  }
+
+  /** Tests whether a write can have effects that only another table of its partitioning declares. */
+  public boolean hasUnknownPartitionEffects() {
+    return hasTrait(Trait.PARTITION)
+        || hasTrait(Trait.PARTITIONED) && !hasTrait(Trait.UNIFORM_PARTITIONS);
+  }
+
+  /** Returns the name and, for a partition, that of the top-level table, by which writes reach it. */
+  public List<TableName> listDeclaredNames() {
+    return Stream.of(name, findPartitionRoot()).filter(Objects::nonNull).distinct().toList();
+  }
+
+  public Table withGlobalUniqueKeys(List<GlobalUniqueKey> newKeys) {
+    return new Table(
+        name, kind, shardKey, routingId, parent, columns, indexes, hasDeferrableConstraints,
+        hasCascades, globalIndexes, foreignKeys, newKeys, traits, escrowColumns, writeRules);
   }
 
   /** Tests whether a write may be replayed, and commit together with those of other clients. */

@@ -34,7 +34,7 @@ final class CatalogBuilder {
   private final Map<Long, Table> tablesByOid = new HashMap<>();
   private final List<RowCheck> rowChecks = new ArrayList<>();
   private final List<Table> tablesWithNewRoutingId = new ArrayList<>();
-  private final Set<TableName> outdatedClaims = new HashSet<>();
+  private final GlobalKeyBuilder keyBuilder;
 
   /** {@code tablesWithForeignIds} have IDs that do not carry their row's bucket. */
   CatalogBuilder(
@@ -48,6 +48,7 @@ final class CatalogBuilder {
     this.after = after;
     this.change = change;
     this.tablesWithForeignIds = tablesWithForeignIds;
+    keyBuilder = new GlobalKeyBuilder(catalog, before, after);
     hasRestart = StatementRules.hasRestart(change.sql());
   }
 
@@ -132,7 +133,7 @@ final class CatalogBuilder {
 
   /** Returns the claim tables that must be created or emptied, and then filled. */
   Set<TableName> getOutdatedClaims() {
-    return outdatedClaims;
+    return keyBuilder.getOutdatedClaims();
   }
 
   /** Returns statements that give each table the replica identity that bucket moves need. */
@@ -204,8 +205,10 @@ final class CatalogBuilder {
                         .map(
                             next ->
                                 GlobalIndexRules.checkRoutingId(
-                                    previous.table(), index, table, next))
-                        .stream())
+                                    previous.table(), index, table, next)).stream())
+            // A concurrent build may have read the removed rows, and so must not finish.
+            .map(index -> !index.isReady() && new PartitionChanges(before, after).hasReplacedRows(relation.oid())
+                 ? index.withNextEpoch(/* isNowReady= */ false) : index)
             .toList());
   }
 
@@ -312,8 +315,7 @@ final class CatalogBuilder {
                             .noneMatch(name -> name.equals(shardKey) || name.equals(routingId)))
             .map(
                 key ->
-                    UniqueKeyRules.defineKey(
-                        relation, after, key, chooseClaims(relation, key, previous)))
+                    keyBuilder.defineKey(relation, key, root, previous == null ? null : previous.table()))
             .toList();
     var table =
         new Table(
@@ -381,11 +383,8 @@ final class CatalogBuilder {
                   case ROW_LOCAL_TRIGGERS -> false;
                   case TRIGGERS ->
                       !relation.triggers().isEmpty()
-                          || after.relations().stream()
-                              .anyMatch(
-                                  other ->
-                                      other.rootOid() == relation.oid()
-                                          && !other.triggers().isEmpty());
+                          || after.listPartitions(relation.oid()).stream().anyMatch(other -> !other.triggers().isEmpty());
+                  case UNIFORM_PARTITIONS -> PartitionRules.hasUniformPartitions(relation, after);
                 })
         .toList();
   }
@@ -407,45 +406,6 @@ final class CatalogBuilder {
                     .anyMatch(column -> column.name().equals(name) && column.isIdentity()))
         .findFirst()
         .orElse(null);
-  }
-
-  /**
-   * Keeps the claim table of an index that was already global, and names a new one otherwise.
-   * REINDEX CONCURRENTLY can replace an index by one of the same name at any time.
-   */
-  private TableName chooseClaims(
-      Relation relation, Relation.UniqueKey key, @Nullable Previous previous) {
-    if (previous != null) {
-      for (Relation.UniqueKey old : previous.relation().uniqueKeys()) {
-        for (GlobalUniqueKey oldGlobal : previous.table().globalUniqueKeys()) {
-          if ((old.oid() == key.oid() || isReplacement(old, key, relation))
-              && oldGlobal.name().equals(old.name())) {
-            // A statement on the table itself can change the key's values without a rewrite.
-            boolean isRebuilt =
-                old.hasSameDefinition(key)
-                    && relation.oid() != after.targetOid()
-                    && previous.relation().attributes().equals(relation.attributes())
-                    && previous.relation().fileNode() == relation.fileNode();
-            if (old.oid() == key.oid() ? !UniqueKeyRules.keepsClaims(old, key) : !isRebuilt) {
-              outdatedClaims.add(oldGlobal.claims());
-            }
-            return oldGlobal.claims();
-          }
-        }
-      }
-    }
-    var claims =
-        new TableName(
-            GlobalUniqueKey.CLAIM_SCHEMA,
-            "claims_" + catalog.version() + "_" + outdatedClaims.size());
-    outdatedClaims.add(claims);
-    return claims;
-  }
-
-  private static boolean isReplacement(
-      Relation.UniqueKey old, Relation.UniqueKey key, Relation relation) {
-    return old.name().equals(key.name())
-        && relation.uniqueKeys().stream().noneMatch(other -> other.oid() == old.oid());
   }
 
   private void addRowChecks(Table table, Relation relation, Previous previous) {

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.shard.WriteScope;
+import java.util.stream.Collectors;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
@@ -33,6 +35,9 @@ record ClaimTables(CatalogAccess access) {
   /** The wait holds the catalog lock, which the awaited transaction can need. */
   private static final long MAX_WRITER_WAIT_MILLIS = 60_000;
 
+  private static final String CREATE_TABLE =
+      "CREATE TABLE %s (digest pg_catalog.uuid PRIMARY KEY, shard_key pg_catalog.text, token pg_catalog.int8)";
+
   /**
    * Creates each of {@code names} that does not exist by {@code applyChange}, and fills them all.
    * With {@code isConcurrent}, writes wait only for the last changes of a new one's table.
@@ -51,16 +56,31 @@ record ClaimTables(CatalogAccess access) {
     newNames.forEach(
         name ->
             changes.add(
-                createChange(ClaimStore.formatCreateTable(name), name, ClaimStore.SHARD_KEY)));
+                createChange(CREATE_TABLE.formatted(name.toSql()), name, ClaimStore.SHARD_KEY)));
     return Futures.runSequentially(changes, applyChange::apply)
         .thenCompose(
             _ ->
                 visitKeys(
-                    key -> names.contains(key.claims()),
+                    key -> names.contains(key.claims()) && !key.lacksClaims(),
                     (table, key) ->
                         isConcurrent && newNames.contains(key.claims())
                             ? fillConcurrently(table, key)
                             : refillTable(table, key, this::claimAllRows)));
+  }
+
+  /** Stores the successor of {@code catalog}, in which {@code keys} have their claims, and fills them. */
+  CompletableFuture<Void> refillKeys(Catalog catalog, List<GlobalUniqueKey> keys) {
+    Set<TableName> names = keys.stream().map(GlobalUniqueKey::claims).collect(Collectors.toSet());
+    List<Table> tables =
+        catalog.tables().stream()
+            .map(table -> table.withGlobalUniqueKeys(
+                table.globalUniqueKeys().stream()
+                    .map(key -> names.contains(key.claims()) ? key.withLacksClaims(false) : key)
+                    .toList()))
+            .toList();
+    return access
+        .storeCatalog(catalog.shardIds(), catalog.changeSchema(tables), WriteScope.EMPTY)
+        .thenCompose(_ -> refillTables(key -> names.contains(key.claims())));
   }
 
   /** Replaces the claims of the keys that match {@code filter}. Writes of their tables wait. */
@@ -70,6 +90,13 @@ record ClaimTables(CatalogAccess access) {
         (table, key) ->
             drainTables(List.of(table.name(), key.claims()))
                 .thenCompose(_ -> refillTable(table, key, this::claimAllRows)));
+  }
+
+  /** Adds the keys of the locked {@code partition} to the claims of its top-level table. */
+  CompletableFuture<Void> claimAttachedRows(Table partition) {
+    return Futures.runSequentially(
+        partition.globalUniqueKeys(),
+        key -> new BulkClaimFill(new ClaimStore(getCatalog(), partition, key), access.gateway()).addAllRows());
   }
 
   /** Replaces all claims. A row of {@code oldBuckets} gets none if another row has its key. */
@@ -86,8 +113,9 @@ record ClaimTables(CatalogAccess access) {
   private CompletableFuture<Void> visitKeys(
       Predicate<GlobalUniqueKey> filter,
       BiFunction<Table, GlobalUniqueKey, CompletableFuture<?>> action) {
+    // A partition shares the claims of its top-level table.
     return Futures.runSequentially(
-        getCatalog().tables(),
+        getCatalog().tables().stream().filter(table -> !table.hasTrait(Table.Trait.PARTITION)).toList(),
         table ->
             Futures.runSequentially(
                 table.globalUniqueKeys().stream().filter(filter).toList(),

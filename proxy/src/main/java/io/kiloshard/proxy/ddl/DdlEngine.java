@@ -86,6 +86,10 @@ public final class DdlEngine {
         yield refusePartitionedIndex(context, drop.indexName())
             .thenCompose(_ -> new IndexDropper(this, context, drop).dropIndex());
       }
+      case DdlStatement.ConcurrentDetach detach -> {
+        requireAutocommit(context, "ALTER TABLE ... DETACH CONCURRENTLY");
+        yield detachConcurrently(context, detach);
+      }
       case DdlStatement.CommentWithPlacement comment -> applyPlacementComment(context, comment);
       case DdlStatement.Lock lock -> lockTables(context, lock);
       case DdlStatement.SuspendChecks _ -> suspendChecks(context);
@@ -105,13 +109,39 @@ public final class DdlEngine {
                       refillClaims(
                           context,
                           catalog ->
-                              listKeysWithRoutines(catalog, reindex, context.getSearchPath()),
+                              listOutdatedKeys(catalog, reindex, context.getSearchPath()),
                           result));
       case DdlStatement.ConcurrentIndex index -> {
         requireAutocommit(context, "CREATE INDEX CONCURRENTLY");
         yield new IndexBuilder(this, context, index).createIndex();
       }
     };
+  }
+
+  /** Awaits long transactions without a lock, and then detaches the partition atomically. */
+  private CompletableFuture<Result> detachConcurrently(
+      QueryContext context, DdlStatement.ConcurrentDetach statement) {
+    DdlStatement.SchemaChange change = statement.detach();
+    ShardGateway gateway = context.getGateway();
+    return gateway
+        .executeOnAnyShard(
+            ShardCall.ofText(
+                Access.READ,
+                "SELECT FROM pg_catalog.pg_partitioned_table WHERE partrelid = pg_catalog.to_regclass($1) AND partdefid <> 0",
+                change.table()))
+        .thenCompose(
+            result -> {
+              if (result.rows().rowCount() > 0) {
+                throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot detach partitions concurrently when a default partition exists");
+              }
+              return gateway.getCatalog()
+                  .resolveTable(statement.table(), context.getSearchPath())
+                  .map(table -> TableWait.awaitLongTransactions(context, table.name()))
+                  .orElseGet(CompletableFuture::allOf);
+            })
+        .thenCompose(_ -> changeSchema(context, change, List.of(change.sql())));
   }
 
   /** As in a dump, a child table can precede its parent. */
@@ -142,8 +172,8 @@ public final class DdlEngine {
         result);
   }
 
-  /** Returns the keys whose claims a replaced function can have made wrong. */
-  private static List<GlobalUniqueKey> listKeysWithRoutines(
+  /** Returns the keys that lack their claims, or whose function can have been replaced. */
+  private static List<GlobalUniqueKey> listOutdatedKeys(
       Catalog catalog, DdlStatement.ReindexTables reindex, List<String> searchPath) {
     List<String> tableName = reindex.table();
     Stream<Table> tables =
@@ -156,9 +186,7 @@ public final class DdlEngine {
     return tables
         .flatMap(table -> table.globalUniqueKeys().stream())
         .filter(
-            key ->
-                Stream.concat(
-                        key.parts().stream()
+            key -> key.lacksClaims() || Stream.concat(key.parts().stream()
                             .filter(part -> part.column() == null)
                             .map(GlobalUniqueKey.Part::expression),
                         Stream.ofNullable(key.predicate()))
@@ -181,16 +209,7 @@ public final class DdlEngine {
             changeCatalog(
                 context.getGateway(),
                 context.getSettings(),
-                (access, catalog) ->
-                    access
-                        .storeCatalog(
-                            catalog.shardIds(),
-                            catalog.changeSchema(catalog.tables()),
-                            WriteScope.EMPTY)
-                        .thenCompose(
-                            _ ->
-                                new ClaimTables(access)
-                                    .refillTables(keyFinder.apply(catalog)::contains))
+                (access, catalog) -> new ClaimTables(access).refillKeys(catalog, keyFinder.apply(catalog))
                         .thenApply(_ -> result)));
   }
 

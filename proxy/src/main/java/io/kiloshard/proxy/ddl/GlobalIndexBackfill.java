@@ -47,7 +47,7 @@ final class GlobalIndexBackfill {
     int shardCount = gateway.getCatalog().shardIds().size();
     String query =
         """
-        WITH size AS (SELECT least(1, %3$s * 8192.0 / greatest(pg_catalog.pg_relation_size($1::text::regclass), 1)) AS fraction),
+        WITH size AS (SELECT least(1, %3$s * 8192.0 / greatest(%7$s, 1)) AS fraction),
              sample AS (SELECT %1$s AS value FROM %2$s TABLESAMPLE SYSTEM (100 * (SELECT fraction FROM size)))
         SELECT value::text FROM sample GROUP BY value
         HAVING pg_catalog.count(*) * %4$s * %5$s > (SELECT pg_catalog.count(*) FROM sample) AND pg_catalog.count(*) * %4$s >= %6$s * (SELECT fraction FROM size)
@@ -58,7 +58,7 @@ final class GlobalIndexBackfill {
                 SAMPLE_PAGE_COUNT,
                 shardCount,
                 SPLIT_DIVISOR,
-                MIN_SPLIT_ROW_COUNT);
+                MIN_SPLIT_ROW_COUNT, BulkTransfer.formatRelationSize("$1::text::regclass"));
     return gateway
         .executeOnShards(
             gateway.getCatalog().shardIds().subList(0, 1),

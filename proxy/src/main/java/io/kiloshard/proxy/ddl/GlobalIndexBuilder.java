@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -79,6 +80,13 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
     List<TableName> oldEntries =
         GlobalIndexSql.listIndexes(builder.getCatalog()).map(sql -> sql.index().entries()).toList();
     if (statement.localIndex() instanceof DdlStatement.ConcurrentIndex) {
+      return builder.createIndex(context, statement, true);
+    }
+    // PostgreSQL has no CONCURRENTLY for a partitioned table. ON ONLY takes its place.
+    if (statement.isOnly()
+        && !context.isInTransactionBlock()
+        && builder.getCatalog().resolveTable(statement.table(), context.getSearchPath())
+            .filter(table -> table.hasTrait(Table.Trait.PARTITIONED)).isPresent()) {
       return builder.createIndex(context, statement, true);
     }
     return SubstatementContext.runAtomically(
@@ -279,14 +287,22 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                     .collect(
                         Collectors.toMap(
                             row -> new String(row[0], UTF_8), row -> new String(row[1], UTF_8))))
-        .thenCompose(baseTypeNames -> createTables(access, catalog, sql, baseTypeNames));
+        .thenCompose(baseTypeNames -> readPartitionKey(access, catalog, sql)
+        .thenCompose(partitionKey -> createTables(access, catalog, sql, sql.formatCreateEntries(baseTypeNames, partitionKey.orElse(null)))));
+  }
+
+  private static CompletableFuture<Optional<String>> readPartitionKey(
+      CatalogAccess access, Catalog catalog, GlobalIndexSql sql) {
+    return sql.isPartitioned()
+        ? access.queryValue(catalog.shardIds().getFirst(), sql.formatSelectPartitionKey()).thenApply(Optional::of)
+        : completedFuture(Optional.empty());
   }
 
   private CompletableFuture<Result> createTables(
       CatalogAccess access,
       Catalog catalog,
       GlobalIndexSql sql,
-      Map<String, String> baseTypeNames) {
+      String createEntriesSql) {
     Table table = sql.table();
     GlobalIndex index = sql.index();
     if (catalog.findTable(index.entries()).isPresent()) {
@@ -299,8 +315,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
     changes.addAll(listDrops(table, unused));
     changes.add(
         new DdlStatement.SchemaChange(
-            sql.formatCreateEntries(baseTypeNames),
-            ChangeKind.CREATE_TABLE,
+            createEntriesSql, ChangeKind.CREATE_TABLE,
             index.entries().toSql(),
             Placement.ofShardKey(GlobalIndexSql.ENTRY_SHARD_KEY),
             Set.of()));
@@ -316,7 +331,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                 false,
                 false),
             Set.of()));
-    changes.addAll(toChanges(sql.listSetupStatements()));
+    changes.addAll(toChanges(sql.listSetupStatements(catalog.version())));
     return storeIndex(access, catalog, table, index, unused)
         .thenCompose(_ -> applyChanges(access, changes));
   }
@@ -324,7 +339,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
   private CompletableFuture<Result> activateIndex(
       CatalogAccess access, Catalog catalog, TableName entries) {
     GlobalIndexSql sql = findIndex(catalog, entries);
-    // A repair has invalidated the index during its build.
+    // A repair, or the removal of a partition, has invalidated the index during its build.
     if (sql.index().epoch() > 0) {
       throw createConcurrentChangeError();
     }

@@ -85,18 +85,7 @@ final class IndexDropper {
         || !isGlobal(catalog, table.name().schema(), statement.indexName().getLast())) {
       return CompletableFuture.allOf();
     }
-    return TableWait.awaitHolders(
-            context.getGateway(),
-            table.name(),
-            TableWait.Holders.READERS_AND_WRITERS,
-            MoveWait.getLockTimeoutMillis(context))
-        .thenAccept(
-            hasEnded -> {
-              if (!hasEnded) {
-                throw new SqlException(
-                    SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-              }
-            });
+    return TableWait.awaitLongTransactions(context, table.name());
   }
 
   /** Any other index gets a plain DROP INDEX, which also raises PostgreSQL's errors. */

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.GlobalIndex;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
@@ -49,6 +52,9 @@ final class SchemaChanger {
   private final List<DdlStatement.SchemaChange> followingChanges = new ArrayList<>();
   private boolean mayChangeMaterializedViews = true;
   private LockBlockers blockers;
+
+  /** Set once the statement has run. */
+  private @Nullable PartitionChanges partitionChanges;
 
   /** Creates a changer for a transaction that has locked {@code catalog}. */
   SchemaChanger(CatalogAccess access, QueryContext context, Catalog catalog) {
@@ -111,6 +117,7 @@ final class SchemaChanger {
                             new ClaimTables(access)
                                 .rebuildTables(
                                     outdatedClaims, isConcurrent, this::applyInternalChange))
+                    .thenCompose(_ -> updatePartitions(Objects.requireNonNull(partitionChanges)))
                     .thenCompose(
                         _ ->
                             Futures.runSequentially(
@@ -119,6 +126,13 @@ final class SchemaChanger {
                                     applyOwnChange(
                                         access, settings, access.gateway().getCatalog(), next)))
                     .thenApply(_ -> result));
+  }
+
+  private CompletableFuture<Void> updatePartitions(PartitionChanges changes) {
+    return changes
+        .updateEntryPartitions(access, this::applyInternalChange)
+        .thenCompose(_ -> changes.indexAttachedRows(access))
+.thenCompose(_ -> changes.claimDetachedRows(access));
   }
 
   /**
@@ -247,11 +261,24 @@ final class SchemaChanger {
     for (TableName name : blockers.tables()) {
       catalog
           .findTable(name)
-          .ifPresent(table -> table.globalUniqueKeys().forEach(key -> tables.add(key.claims())));
+          .ifPresent(table -> tables.addAll(listDependentTables(table)));
     }
     return blockers
         .waitForVacuums(catalog.shardIds(), change)
         .thenCompose(_ -> access.drainTables(catalog.shardIds(), List.copyOf(tables)));
+  }
+
+  /** Returns the other tables that the statements on {@code table} declare or lock. */
+  private List<TableName> listDependentTables(Table table) {
+    Table root = catalog.getPartitionRoot(table);
+    return Stream.of(
+            Stream.of(root.name()),
+            table.globalUniqueKeys().stream().map(GlobalUniqueKey::claims),
+            root.globalIndexes().stream()
+                .filter(_ -> root.hasTrait(Table.Trait.PARTITIONED))
+                .map(GlobalIndex::entries))
+        .flatMap(names -> names)
+        .toList();
   }
 
   /** Returns the table of the index with the possibly qualified {@code indexName}. */
@@ -297,10 +324,8 @@ final class SchemaChanger {
     var changes = new ArrayList<DdlStatement.SchemaChange>();
     statements.forEach(
         sql -> changes.add(new DdlStatement.SchemaChange(sql, ChangeKind.OTHER_RELATION_CHANGE)));
-    listClaimTables(catalog)
-        .filter(
-            name ->
-                next.findTable(name).isPresent() && listClaimTables(next).noneMatch(name::equals))
+        listClaimTables(catalog).distinct()
+        .filter(name -> next.findTable(name).isPresent() && listClaimTables(next).noneMatch(name::equals))
         .forEach(
             name ->
                 changes.add(
@@ -322,6 +347,7 @@ final class SchemaChanger {
       ShardSchema after,
       List<String> replayStatements) {
     TemporaryRules.checkDependencies(after);
+    partitionChanges = new PartitionChanges(before, after);
     followingChanges.addAll(
         new MaterializedViewRules(catalog, before, after, change.kind(), mayChangeMaterializedViews)
             .listFollowingChanges());

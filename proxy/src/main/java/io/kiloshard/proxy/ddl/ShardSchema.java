@@ -57,6 +57,10 @@ record ShardSchema(
 
   private static final String QUERY = loadQuery("schema.sql");
 
+  ShardSchema {
+    relations = RelationList.copyOf(relations);
+  }
+
   static CompletableFuture<ShardSchema> readSchema(
       CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
     Placement placement = change.placement();
@@ -80,11 +84,16 @@ record ShardSchema(
   }
 
   Optional<Relation> findRelation(long oid) {
-    return relations.stream().filter(relation -> relation.oid() == oid).findAny();
+    return RelationList.copyOf(relations).findRelation(oid);
   }
 
   Optional<Relation> findRelation(@Nullable TableName name) {
-    return relations.stream().filter(relation -> relation.name().equals(name)).findAny();
+    return RelationList.copyOf(relations).findRelation(name);
+  }
+
+  /** Returns the partitions at all levels below the top-level table {@code rootOid}. */
+  List<Relation> listPartitions(long rootOid) {
+    return RelationList.copyOf(relations).listPartitions(rootOid);
   }
 
   static String loadQuery(String fileName) {

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.Effects;
@@ -55,6 +58,17 @@ final class TableWait {
     this.gateway = gateway;
     this.listHolders = listHolders;
     this.timeoutMillis = timeoutMillis;
+  }
+
+  /** Waits for readers and writers, and fails with 55P03 after the session's {@code lock_timeout}. */
+  static CompletableFuture<Void> awaitLongTransactions(QueryContext context, TableName table) {
+    return awaitHolders(context.getGateway(), table, Holders.READERS_AND_WRITERS, MoveWait.getLockTimeoutMillis(context))
+        .thenAccept(
+            hasEnded -> {
+              if (!hasEnded) {
+                throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+              }
+            });
   }
 
   /** Returns false if a transaction outlasts {@code timeoutMillis}. */

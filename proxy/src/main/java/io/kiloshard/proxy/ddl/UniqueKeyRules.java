@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.SqlText;
@@ -66,9 +67,25 @@ final class UniqueKeyRules {
                     .anyMatch(
                         name ->
                             relation.isComputed(name)
-                                || RoutineRules.isAssignedByTrigger(relation, schema, name)));
+                                || RoutineRules.isAssignedByTrigger(relation, schema, name)), /* lacksClaims= */ false);
     checkKey(relation, key, defined);
     return defined;
+  }
+
+  /** Defines the key of a partition, which shares the claims of an equal key of {@code root}. */
+  static GlobalUniqueKey definePartitionKey(
+      Relation relation, ShardSchema schema, Relation.UniqueKey key, Table root) {
+    GlobalUniqueKey rootKey =
+        schema.findRelation(relation.rootOid()).orElseThrow().uniqueKeys().stream()
+            .filter(key::hasSameDefinition)
+            .flatMap(equal -> root.globalUniqueKeys().stream().filter(global -> global.name().equals(equal.name())))
+            .findFirst()
+            .orElseThrow(() -> createError(relation, key, "is not defined on the top-level table " + root.name()));
+    GlobalUniqueKey defined = defineKey(relation, schema, key, rootKey.claims());
+    if (defined.isAssignedImplicitly() && !rootKey.isAssignedImplicitly()) {
+      throw createError(relation, key, "can be set by a trigger that " + root.name() + " lacks");
+    }
+    return defined.withLacksClaims(rootKey.lacksClaims());
   }
 
   /** Tests whether the claims of {@code previous} are exactly those that {@code key} needs. */
@@ -87,9 +104,7 @@ final class UniqueKeyRules {
     if (!key.isImmediate()) {
       throw createError(relation, key, "is deferrable");
     }
-    if (relation.isPartitioned() || relation.rootOid() != 0) {
-      throw createError(relation, key, "belongs to a partitioned table");
-    }
+    
     // SET NULL only removes a key of plain columns.
     boolean ignoresNulls =
         key.nullsDistinct() && key.expressions() == null && key.predicate() == null;

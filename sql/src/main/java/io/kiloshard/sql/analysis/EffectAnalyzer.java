@@ -213,9 +213,7 @@ public final class EffectAnalyzer {
             .map(Source::getTable)
             .anyMatch(
                 table ->
-                    table != null
-                        && (table.hasTrait(Table.Trait.PARTITION)
-                            || table.hasTrait(Table.Trait.PARTITIONED)));
+                    table != null && table.hasUnknownPartitionEffects());
     return reach.hasUnknownChanges || hasOtherNames
         ? null
         : listTables(written, reach.changedTables);
@@ -289,8 +287,7 @@ public final class EffectAnalyzer {
 
   private static List<TableName> listTables(List<Source> sources, Set<TableName> otherTables) {
     return Stream.concat(
-            sources.stream().map(Source::getTable).filter(Objects::nonNull).map(Table::name),
-            otherTables.stream())
+            sources.stream().map(Source::getTable).filter(Objects::nonNull).flatMap(table -> table.listDeclaredNames().stream()), otherTables.stream())
         .distinct()
         .toList();
   }

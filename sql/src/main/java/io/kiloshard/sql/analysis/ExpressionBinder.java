@@ -117,6 +117,10 @@ final class ExpressionBinder {
   }
 
   private void bindCall(FunctionCall call, Scope scope) {
+    // Its arguments locate the row, but its result is the same on any shard.
+    if (call.names().equals(List.of("kiloshard", Functions.IS_INSERTED_ROW))) {
+      return;
+    }
     if (Functions.accessesOldKeys(call)) {
       bindExpressions(call.getChildren(), scope);
       return;

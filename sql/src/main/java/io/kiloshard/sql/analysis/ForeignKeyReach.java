@@ -74,9 +74,7 @@ public final class ForeignKeyReach {
   /** The predicates tell whether the write can store, or remove, a value of the given columns. */
   private void addWrite(
       Table table, Predicate<List<String>> storesKey, Predicate<List<String>> removesKey) {
-    if (!Collections.disjoint(
-        table.traits(),
-        List.of(Table.Trait.TRIGGERS, Table.Trait.PARTITIONED, Table.Trait.PARTITION))) {
+    if (table.hasTrait(Table.Trait.TRIGGERS) || table.hasUnknownPartitionEffects()) {
       hasUnknownChecks = true;
       hasUnknownChanges |= table.hasIndirectWrites();
       mayFireOtherTriggers |= table.canShareCommit() && mayReachTrigger(table, removesKey);
@@ -108,8 +106,7 @@ public final class ForeignKeyReach {
                 && written.indexes().stream()
                     .anyMatch(index -> index.unique() && removesKey.test(index.getColumnNames()));
     return mayCascade.test(table)
-        || table.hasTrait(Table.Trait.PARTITIONED)
-            && catalog.tables().stream()
+        || table.hasTrait(Table.Trait.PARTITIONED) && table.hasUnknownPartitionEffects() && catalog.tables().stream()
                 .filter(other -> other.hasTrait(Table.Trait.PARTITION))
                 .anyMatch(
                     other ->
@@ -120,7 +117,7 @@ public final class ForeignKeyReach {
   }
 
   private void addCheck(Table checked, Table referencing, ForeignKey key, Table target) {
-    checkedTables.add(checked.name());
+    checkedTables.addAll(checked.listDeclaredNames());
     int keyIndex = referencing.isDistributed() ? key.columns().indexOf(referencing.shardKey()) : -1;
     boolean sharesKey =
         keyIndex >= 0 && key.targetColumns().get(keyIndex).equals(target.shardKey());

@@ -114,10 +114,12 @@ public final class DdlParser {
   /** Returns null for a CREATE INDEX without the option {@code global}. */
   private @Nullable DdlStatement parseGlobalIndex(TokenCursor scan) {
     boolean ifNotExists = false;
+    boolean isOnly = false;
     List<String> table = List.of();
     while (!scan.isAtEnd() && !scan.isAt("with", "(")) {
       ifNotExists |= scan.acceptTokens("if", "not", "exists");
-      if (scan.acceptTokens("on", "only") || scan.acceptTokens("on")) {
+      if (scan.acceptTokens("on")) {
+        isOnly = scan.acceptTokens("only");
         table = scan.expectQualifiedName();
       } else {
         scan.skipBalanced();
@@ -135,7 +137,7 @@ public final class DdlParser {
                 + options.formatRemainingClause()
                 + sql.substring(scan.getPreviousEnd()));
     return options.getBoolean("global")
-        ? new DdlStatement.GlobalIndex(localIndex, table, ifNotExists)
+        ? new DdlStatement.GlobalIndex(localIndex, table, ifNotExists, isOnly)
         : localIndex;
   }
 
@@ -281,8 +283,17 @@ public final class DdlParser {
   private DdlStatement parseAlterTable() {
     cursor.acceptTokens("if", "exists");
     cursor.acceptTokens("only");
-    String table = parseTableName();
+    List<String> tableName = cursor.expectQualifiedName();
+    String table = formatTableName(tableName);
     cursor.acceptTokens("*");
+    if (cursor.acceptTokens("detach", "partition")) {
+      cursor.expectQualifiedName();
+      String detachSql = sql.substring(0, cursor.getPreviousEnd());
+      if (cursor.acceptTokens("concurrently") && cursor.isAtEnd()) {
+        return new DdlStatement.ConcurrentDetach(
+            new SchemaChange(detachSql, ChangeKind.ALTER_TABLE, table, null, Set.of()), tableName);
+      }
+    }
     var splicer = new Splicer(sql);
     var escrowOptions = new HashMap<String, Boolean>();
     Placement placement = null;
@@ -380,8 +391,11 @@ public final class DdlParser {
   }
 
   private String parseTableName() {
-    return cursor.expectQualifiedName().stream()
-        .map(SqlText::quoteIdentifier)
+    return formatTableName(cursor.expectQualifiedName());
+  }
+
+  private static String formatTableName(List<String> nameParts) {
+    return nameParts.stream().map(SqlText::quoteIdentifier)
         .collect(Collectors.joining("."));
   }
 

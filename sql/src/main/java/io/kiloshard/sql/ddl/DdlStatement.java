@@ -49,7 +49,7 @@ public sealed interface DdlStatement {
   record Truncate(SchemaChange change) implements DdlStatement {}
 
   /** {@code CREATE INDEX ... WITH (global = true)}, where {@code localIndex} lacks that option. */
-  record GlobalIndex(DdlStatement localIndex, List<String> table, boolean ifNotExists)
+  record GlobalIndex(DdlStatement localIndex, List<String> table, boolean ifNotExists, boolean isOnly)
       implements DdlStatement {}
 
   /** {@code REINDEX INDEX}, which also cleans a global index. */
@@ -61,6 +61,9 @@ public sealed interface DdlStatement {
 
   /** {@code DROP INDEX CONCURRENTLY}, where {@code drop} lacks that keyword. */
   record ConcurrentDrop(SchemaChange drop, List<String> indexName) implements DdlStatement {}
+
+  /** {@code DETACH PARTITION ... CONCURRENTLY}, where {@code detach} lacks that keyword. */
+  record ConcurrentDetach(SchemaChange detach, List<String> table) implements DdlStatement {}
 
   /** {@code COMMENT ON TABLE} with placement options, which {@code comment} lacks. */
   record CommentWithPlacement(SchemaChange placement, SchemaChange comment)

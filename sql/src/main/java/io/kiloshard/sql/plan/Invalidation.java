@@ -98,7 +98,9 @@ public record Invalidation(
         visibleColumnCount == 0
             && write.getStatement() instanceof Modification modification
             && modification.where() != null;
-    if (uniqueKey == null && !assignedPartitions.isEmpty() || !hasFewRows && !isFiltered) {
+    // RETURNING cannot read the xmin of a row that has moved to another partition of its table.
+    boolean readsPreviousValues = uniqueKey != null && !table.hasTrait(Table.Trait.PARTITIONED);
+    if (!readsPreviousValues && !assignedPartitions.isEmpty() || !hasFewRows && !isFiltered) {
       return new Invalidation(tableScope, "", 0, effects);
     }
     boolean isDelete = write.getStatement() instanceof Modification && assignedColumns.isEmpty();

@@ -40,6 +40,10 @@ final class CacheablePagePlanner {
   private final String sql;
   private final Block block;
   private final Table table;
+
+  /** The top-level table of a partition, whose writes invalidate its pages too. */
+  private final Table rootTable;
+
   private final EffectAnalyzer effects;
   private final int[] parameterTypes;
   private final List<Expression> filters = new ArrayList<>();
@@ -50,6 +54,7 @@ final class CacheablePagePlanner {
     this.sql = analysis.sql();
     this.block = analysis.root();
     this.table = table;
+    rootTable = analysis.catalog().getPartitionRoot(table);
     effects = new EffectAnalyzer(analysis);
     this.parameterTypes = parameterTypes;
   }
@@ -69,10 +74,14 @@ final class CacheablePagePlanner {
       return null;
     }
     Source source = block.getSources().getFirst();
-    return source.isDistributed() && source.isPlainTable()
-        ? new CacheablePagePlanner(analysis, requireNonNull(source.getTable()), parameterTypes)
+    return source.isDistributed() && source.isPlainTable() && !excludesPartitions(analysis, source) ? new CacheablePagePlanner(analysis, requireNonNull(source.getTable()), parameterTypes)
             .planSelect(select.where())
         : null;
+  }
+
+  private static boolean excludesPartitions(Analysis analysis, Source source) {
+    return requireNonNull(source.getTable()).hasTrait(Table.Trait.PARTITIONED)
+        && Lexer.tokenize(source.getItem().span().getText(analysis.sql())).getFirst().is("only");
   }
 
   /** Returns null unless the statement is a query whose result depends only on one partition. */
@@ -95,10 +104,10 @@ final class CacheablePagePlanner {
     Table table = requireNonNull(source.getTable());
     var planner = new CacheablePagePlanner(analysis, table, new int[0]);
     planner.filters.addAll(Comparison.flattenOperands(select.where(), Expression.Operator.AND));
-    for (Column column : Invalidation.listPartitionColumns(table)) {
+    for (Column column : planner.listPartitionColumns()) {
       KeyValue value = planner.findEqualValue(column);
       if (value != null) {
-        return new PartitionFilter(WriteScope.PartitionColumn.of(table, column), value);
+        return new PartitionFilter(WriteScope.PartitionColumn.of(planner.rootTable, column), value);
       }
     }
     return null;
@@ -138,7 +147,7 @@ final class CacheablePagePlanner {
     if (filters.stream().anyMatch(filter -> filter.containsMatch(this::mayVary))) {
       return null;
     }
-    for (Column column : Invalidation.listPartitionColumns(table)) {
+    for (Column column : listPartitionColumns()) {
       KeyValue value = findEqualValue(column);
       if (value != null) {
         CacheablePage page = createPage(where, columns, column, value);
@@ -146,6 +155,12 @@ final class CacheablePagePlanner {
       }
     }
     return null;
+  }
+
+  private List<Column> listPartitionColumns() {
+    return Invalidation.listPartitionColumns(rootTable).stream()
+        .flatMap(column -> table.findColumn(column.name()).stream())
+        .toList();
   }
 
   private CacheablePage createPage(
@@ -167,8 +182,7 @@ final class CacheablePagePlanner {
     int[] types = prefix.selectTypes(parameterTypes);
     String filteredSql =
         prefix.sql() + " AND " + table.formatBucketFilter(source.getQualifier(), types.length + 1);
-    return new CacheablePage(
-        table,
+    return new CacheablePage(rootTable,
         effects.addLateralSql(
             new ShardStatement(
                 prefix.sql(),
@@ -178,7 +192,7 @@ final class CacheablePagePlanner {
                 null,
                 effects.findEffects(Lexer.tokenize(prefix.sql()), true))),
         prefix,
-        WriteScope.PartitionColumn.of(table, partitionColumn),
+        WriteScope.PartitionColumn.of(rootTable, partitionColumn),
         partitionValue,
         cursor,
         includesCursor,
@@ -197,8 +211,7 @@ final class CacheablePagePlanner {
         Stream.concat(sortColumns.stream().filter(Column::notNull), Stream.of(partitionColumn))
             .map(Column::name)
             .toList();
-    if (filters.size() > 1
-        || requireNonNull(Comparison.matchExpression(filters.getFirst())).columns().size() > 1
+    if (filters.size() > 1 || table.hasTrait(Table.Trait.PARTITION) || requireNonNull(Comparison.matchExpression(filters.getFirst())).columns().size() > 1
         // Returning a virtual column evaluates it, which could fail the write.
         || columns.stream().anyMatch(column -> column.generation() == Column.Generation.COMPUTED)
         || table.indexes().stream()

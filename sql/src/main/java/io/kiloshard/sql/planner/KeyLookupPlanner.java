@@ -57,7 +57,7 @@ record KeyLookupPlanner(
           && !source.isInAliasedJoin()
           && source.getConstraint().equals(BucketConstraint.ALL)) {
         for (GlobalUniqueKey key : table.globalUniqueKeys()) {
-          candidates.add(new KeyLookupPlanner(planner, analysis, plain, source, table, key));
+          if (!key.lacksClaims()) { candidates.add(new KeyLookupPlanner(planner, analysis, plain, source, table, key)); }
         }
       }
     }

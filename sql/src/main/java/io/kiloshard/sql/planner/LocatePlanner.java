@@ -63,7 +63,7 @@ final class LocatePlanner {
             ShardStatement.of(ShardStatement.Access.READ, formatTableLock(analysis))
                 .withEffects(
                     new Effects(
-                        List.of(identity.table().name()), List.of(), Set.of(Effects.Flag.PLANNED))),
+                        identity.table().listDeclaredNames(), List.of(), Set.of(Effects.Flag.PLANNED))),
             new Binding(
                 Binding.Role.CANDIDATES,
                 planCandidates(analysis, identity, types),

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.analysis.Functions;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -45,6 +46,7 @@ final class UniqueKeyPlanner {
     Table table = requireNonNull(root.findWrittenTable());
     Statement statement = root.getStatement();
     List<GlobalUniqueKey> keys = listAffectedKeys(root);
+    if (!isDelete(statement)) { keys.forEach(key -> key.requireClaims(table.name())); }
     String qualifier = root.getSources().getFirst().getQualifier();
     Description description =
         planner.getContext().describeStatement(parsed.getSql(), parsed.getDeclaredTypes());
@@ -54,9 +56,7 @@ final class UniqueKeyPlanner {
         (recordingSql != null ? recordingSql : parsed.getSql().substring(0, statement.span().end()))
             + (root.getItems().isEmpty() ? " RETURNING " : ", ")
             + KeySql.formatShardKey(table, qualifier)
-            + (statement instanceof Insert
-                ? ", (" + qualifier + ".xmax = 0)::pg_catalog.text, "
-                : ", 'false', ")
+            + ", " + formatIsInserted(table, statement, qualifier) + ", "
             + keys.stream()
                 .map(key -> new KeySql(table, key).formatKeyColumns(qualifier))
                 .collect(joining(", "))
@@ -76,6 +76,19 @@ final class UniqueKeyPlanner {
             write.root());
     return new Plan(
         description, ClaimFirstPlanner.planInsert(planner, parsed.getAnalysis(), general));
+  }
+
+  /** RETURNING cannot read the xmax of a row that an INSERT has routed to a partition. */
+  private static String formatIsInserted(Table table, Statement statement, String qualifier) {
+    if (!(statement instanceof Insert)) {
+      return "'false'";
+    }
+    if (!table.hasTrait(Table.Trait.PARTITIONED)) {
+      return "(" + qualifier + ".xmax = 0)::pg_catalog.text";
+    }
+    return statement.getAssignments().isEmpty()
+        ? "'true'"
+        : "kiloshard.%1$s(%2$s.tableoid, %2$s.ctid)::pg_catalog.text".formatted(Functions.IS_INSERTED_ROW, qualifier);
   }
 
   /** Tests whether {@code write} can store a global unique key, which needs a claim. */

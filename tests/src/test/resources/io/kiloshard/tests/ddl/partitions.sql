@@ -20,7 +20,7 @@ SELECT buyer, day FROM events_june ORDER BY 1
 SELECT count(*) FROM events e WHERE EXISTS (SELECT FROM events_may m WHERE m.id = e.id)
 REFUSED UPDATE events_may SET buyer = buyer + 1
 REFUSED ALTER TABLE events ALTER buyer TYPE bigint USING buyer + 1
-REFUSED CREATE UNIQUE INDEX ON events (amount, day)
+REFUSED CREATE UNIQUE INDEX ON events_may (amount, day)
 REFUSED CREATE TABLE events_next PARTITION OF events FOR VALUES FROM (CURRENT_DATE + 900) TO (CURRENT_DATE + 901)
 REFUSED CREATE TABLE events_2020 PARTITION OF events FOR VALUES FROM ('2020-01-01') TO ('2021-01-01') WITH (shard_key = 'amount')
 CREATE TABLE events_2019 (LIKE events)

@@ -53,6 +53,7 @@ public final class NewKeyClaims {
   public static @Nullable NewKeyClaims create(Table table, Collection<String> columnNames) {
     var keys = new ArrayList<Key>();
     for (GlobalUniqueKey key : table.globalUniqueKeys()) {
+      key.requireClaims(table.name());
       List<KeyKind> kinds = KeyMatcher.findKinds(table, key);
       // A trigger can skip a row, or free a key.
       if (kinds == null

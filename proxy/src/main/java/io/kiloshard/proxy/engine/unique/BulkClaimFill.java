@@ -38,6 +38,19 @@ public final class BulkClaimFill {
           + " + pg_catalog.get_byte(pg_catalog.uuid_send(e.digest), 1) * 256"
           + " + pg_catalog.get_byte(pg_catalog.uuid_send(e.digest), 2)";
 
+  private static final String INSERT_CLAIMS =
+"""
+                WITH sorted AS (SELECT *, digest = pg_catalog.lag(digest) OVER (ORDER BY digest) AS is_repeated FROM %s),
+                     stored AS (INSERT INTO %s SELECT digest, shard_key FROM sorted WHERE is_repeated IS NOT TRUE)
+                SELECT DISTINCT digest FROM sorted WHERE is_repeated LIMIT %s""";
+
+  /** Also returns the keys that already have a claim. */
+  private static final String ADD_CLAIMS =
+      """
+      WITH input AS (SELECT * FROM %s),
+           stored AS (INSERT INTO %s SELECT digest, shard_key FROM input ORDER BY digest ON CONFLICT DO NOTHING RETURNING digest)
+      SELECT DISTINCT digest FROM (SELECT digest FROM input EXCEPT ALL SELECT digest FROM stored) skipped LIMIT %s""";
+
   private final ClaimStore store;
   private final ShardGateway gateway;
   private final Set<UUID> repeatedDigests = new HashSet<>();
@@ -49,8 +62,16 @@ public final class BulkClaimFill {
 
   /** Requires a SHARE lock on the table. Fails with 23505 if two rows have the same key. */
   public CompletableFuture<Void> claimAllRows() {
-    return claimDistinctKeys()
-        .thenCompose(
+    return claimRemainingRows(claimDistinctKeys());
+  }
+
+  /** As {@link #claimAllRows}, for a claim table that is not empty. */
+  public CompletableFuture<Void> addAllRows() {
+    return claimRemainingRows(transferClaims(ADD_CLAIMS));
+  }
+
+  private CompletableFuture<Void> claimRemainingRows(CompletableFuture<String> transfer) {
+    return transfer.thenCompose(
             condition ->
                 store.visitRows(
                     gateway,
@@ -61,6 +82,10 @@ public final class BulkClaimFill {
 
   /** Returns a condition for the rows {@code t} that may still lack their claims. */
   CompletableFuture<String> claimDistinctKeys() {
+    return transferClaims(INSERT_CLAIMS);
+  }
+
+  private CompletableFuture<String> transferClaims(String storeFormat) {
     KeySql sql = store.getSql();
     Table table = sql.table();
     TableName claims = sql.key().claims();
@@ -77,10 +102,7 @@ public final class BulkClaimFill {
                     table.name().toSql()),
             POSITION,
             rows ->
-                """
-                WITH sorted AS (SELECT *, digest = pg_catalog.lag(digest) OVER (ORDER BY digest) AS is_repeated FROM %s),
-                     stored AS (INSERT INTO %s SELECT digest, shard_key FROM sorted WHERE is_repeated IS NOT TRUE)
-                SELECT DISTINCT digest FROM sorted WHERE is_repeated LIMIT %s"""
+                storeFormat
                     .formatted(rows, claims.toSql(), MAX_REPEATED_COUNT));
     return new BulkTransfer(gateway, definition, this::recordRepeated)
         .tryTransferRows()

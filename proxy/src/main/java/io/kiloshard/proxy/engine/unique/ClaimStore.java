@@ -91,9 +91,10 @@ public final class ClaimStore {
   private final ShardStatement findHeldClaims;
   private final ShardStatement findCommittedRow;
 
-  public ClaimStore(Catalog catalog, Table table, GlobalUniqueKey key) {
-    this.table = table;
-    sql = new KeySql(table, key);
+  /** The partitions of a table share its claims, so the holder of one is looked up in all. */
+  public ClaimStore(Catalog catalog, Table ownTable, GlobalUniqueKey key) {
+    table = catalog.getPartitionRoot(ownTable);
+    sql = new KeySql(ownTable, key);
     router = new RowRouter(table);
     Table claims = catalog.findTable(key.claims()).orElseThrow();
     String name = key.claims().toSql();
@@ -212,11 +213,7 @@ public final class ClaimStore {
                 SqlText.quoteLiteral(table.name().toSql())));
   }
 
-  public static String formatCreateTable(TableName name) {
-    return "CREATE TABLE "
-        + name.toSql()
-        + " (digest pg_catalog.uuid PRIMARY KEY, shard_key pg_catalog.text, token pg_catalog.int8)";
-  }
+  
 
   KeySql getSql() {
     return sql;
@@ -257,9 +254,7 @@ public final class ClaimStore {
         "SELECT %s, %s FROM %s t WHERE %s"
             .formatted(
                 sql.formatKeyColumns("t"),
-                KeySql.formatShardKey(table, "t"),
-                table.name().toSql(),
-                condition);
+                KeySql.formatShardKey(table, "t"), sql.table().name().toSql(), condition);
     return new ShardCall(
         new ShardStatement(
             query, query + " AND " + table.formatBucketFilter("t", 1), new int[0], Access.READ),

@@ -55,7 +55,8 @@ final class UnchangedKeys {
             SELECT k.digest FROM pg_catalog.json_to_recordset($1) v(claim pg_catalog.json, tuple_id pg_catalog.tid),
               pg_catalog.json_to_record(v.claim) k(digest pg_catalog.uuid, shard_key pg_catalog.text, key_values pg_catalog.text)
              WHERE EXISTS (SELECT FROM %s AND t.ctid = pg_catalog.currtid2(%s, v.tuple_id) OFFSET 0)"""
-                .formatted(rows, SqlText.quoteLiteral(table.toSql())),
+                // Equal keys are in the same partition.
+                .formatted(rows, "t.tableoid::pg_catalog.regclass::pg_catalog.text"),
             1);
   }
 
