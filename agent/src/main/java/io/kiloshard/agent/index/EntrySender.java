@@ -1,11 +1,11 @@
 package io.kiloshard.agent.index;
 
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;

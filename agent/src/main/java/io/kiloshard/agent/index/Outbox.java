@@ -79,7 +79,8 @@ final class Outbox {
     List<TableName> entries = List.of(sql.index().entries());
     store =
         new EntrySender.Store(
-            createStatement(Access.BATCHED_WRITE, sql.formatStoreEntries(catalog), 1, usedTables, entries),
+            createStatement(
+                Access.BATCHED_WRITE, sql.formatStoreEntries(catalog), 1, usedTables, entries),
             createStatement(
                 Access.WRITE,
                 InternalCall.createSql("store_unchecked_entries($1, $2)"),

@@ -1,6 +1,5 @@
 package io.kiloshard.core.catalog;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.config.ClusterConfig;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The SQL of a global index.
@@ -60,7 +60,8 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
    * @param baseTypeNames by column, for those whose domain could reject the value of an old row
    * @param partitionKey the table's, in the entries' column names, or null if it has no partitions
    */
-  public String formatCreateEntries(Map<String, String> baseTypeNames, @Nullable String partitionKey) {
+  public String formatCreateEntries(
+      Map<String, String> baseTypeNames, @Nullable String partitionKey) {
     return """
         CREATE TABLE %s (%s, bucket int2, is_deleted bool, owner_epoch int8, version int8, PRIMARY KEY (%s) INCLUDE (%s))
           %s"""
@@ -68,7 +69,8 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
             index.entries().toSql(),
             formatDefinitions(listColumns(), baseTypeNames),
             formatKeys(),
-            Stream.concat(listValueColumns().stream(), Stream.of("bucket", "is_deleted")).collect(joining(", ")),
+            Stream.concat(listValueColumns().stream(), Stream.of("bucket", "is_deleted"))
+                .collect(joining(", ")),
             partitionKey == null ? "WITH (" + ENTRY_OPTIONS + ")" : "PARTITION BY " + partitionKey);
   }
 
@@ -100,9 +102,10 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         "CREATE TRIGGER %s_rows AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %s()"
             .formatted(name, target, function),
         "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s_rows".formatted(target, name),
-        isPartitioned() ? formatUpdatePartitions(catalogVersion) :
-        "CREATE TRIGGER %s_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION %s()"
-            .formatted(name, target, function));
+        isPartitioned()
+            ? formatUpdatePartitions(catalogVersion)
+            : "CREATE TRIGGER %s_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION %s()"
+                .formatted(name, target, function));
   }
 
   /** Tests whether each partition of the table has a partition of the entries with its bounds. */
@@ -137,10 +140,11 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         isPartitioned()
             ? "'TRUNCATE %s.', TG_ARGV[0]".formatted(index.entries().schema())
             // Without the check in formatStoreEntries, a TRUNCATE could precede an entry in flight.
-            : "%s, TG_RELID::regclass, %s".formatted(
-                SqlText.quoteLiteral(
-                    "INSERT INTO %s SELECT %s FROM ".formatted(getOutbox(), formatRecord("t"))),
-                SqlText.quoteLiteral(" t WHERE " + formatIsIndexed("t")));
+            : "%s, TG_RELID::regclass, %s"
+                .formatted(
+                    SqlText.quoteLiteral(
+                        "INSERT INTO %s SELECT %s FROM ".formatted(getOutbox(), formatRecord("t"))),
+                    SqlText.quoteLiteral(" t WHERE " + formatIsIndexed("t")));
     // Moves and imports both write as replicas, but only a move brings its own outbox records.
     String body =
         """
@@ -164,7 +168,8 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
             .formatted(
                 ClusterConfig.IMPORT_USER_NAME,
                 formatInsertRecord("NEW", formatEntryCondition("NEW")),
-                formatInsertRecord("OLD", formatIsIndexed("OLD")), truncation,
+                formatInsertRecord("OLD", formatIsIndexed("OLD")),
+                truncation,
                 formatColumns("OLD", listColumns()),
                 formatColumns("NEW", listColumns()),
                 formatColumns("OLD", index.columns()),

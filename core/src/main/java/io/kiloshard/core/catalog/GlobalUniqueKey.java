@@ -1,7 +1,7 @@
 package io.kiloshard.core.catalog;
 
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +24,13 @@ public record GlobalUniqueKey(
     @Nullable String predicate,
     List<String> columns,
     boolean nullsDistinct,
-    boolean isAssignedImplicitly, boolean lacksClaims) {
+    boolean isAssignedImplicitly,
+    boolean lacksClaims) {
   public static final String CLAIM_SCHEMA = "kiloshard_claims";
 
   public GlobalUniqueKey withLacksClaims(boolean isLacking) {
-    return new GlobalUniqueKey(name, claims, parts, predicate, columns, nullsDistinct, isAssignedImplicitly, isLacking);
+    return new GlobalUniqueKey(
+        name, claims, parts, predicate, columns, nullsDistinct, isAssignedImplicitly, isLacking);
   }
 
   /** Throws 55000 if the key {@link #lacksClaims}. */
@@ -36,7 +38,8 @@ public record GlobalUniqueKey(
     if (lacksClaims) {
       throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "unique constraint \"%s\" of the detached partition %s cannot check new keys until it is rebuilt".formatted(name, table))
+              "unique constraint \"%s\" of the detached partition %s cannot check new keys until it is rebuilt"
+                  .formatted(name, table))
           .withHint("Run REINDEX INDEX %s.".formatted(new TableName(table.schema(), name).toSql()));
     }
   }

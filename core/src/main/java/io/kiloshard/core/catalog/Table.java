@@ -179,21 +179,38 @@ public record Table(
         || hasUnknownPartitionEffects();
   }
 
-  /** Tests whether a write can have effects that only another table of its partitioning declares. */
+  /**
+   * Tests whether a write can have effects that only another table of its partitioning declares.
+   */
   public boolean hasUnknownPartitionEffects() {
     return hasTrait(Trait.PARTITION)
         || hasTrait(Trait.PARTITIONED) && !hasTrait(Trait.UNIFORM_PARTITIONS);
   }
 
-  /** Returns the name and, for a partition, that of the top-level table, by which writes reach it. */
+  /**
+   * Returns the name and, for a partition, that of the top-level table, by which writes reach it.
+   */
   public List<TableName> listDeclaredNames() {
     return Stream.of(name, findPartitionRoot()).filter(Objects::nonNull).distinct().toList();
   }
 
   public Table withGlobalUniqueKeys(List<GlobalUniqueKey> newKeys) {
     return new Table(
-        name, kind, shardKey, routingId, parent, columns, indexes, hasDeferrableConstraints,
-        hasCascades, globalIndexes, foreignKeys, newKeys, traits, escrowColumns, writeRules);
+        name,
+        kind,
+        shardKey,
+        routingId,
+        parent,
+        columns,
+        indexes,
+        hasDeferrableConstraints,
+        hasCascades,
+        globalIndexes,
+        foreignKeys,
+        newKeys,
+        traits,
+        escrowColumns,
+        writeRules);
   }
 
   /** Tests whether a write may be replayed, and commit together with those of other clients. */

@@ -14,7 +14,6 @@ import io.kiloshard.sql.ddl.StatementRules;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -205,10 +204,15 @@ final class CatalogBuilder {
                         .map(
                             next ->
                                 GlobalIndexRules.checkRoutingId(
-                                    previous.table(), index, table, next)).stream())
+                                    previous.table(), index, table, next))
+                        .stream())
             // A concurrent build may have read the removed rows, and so must not finish.
-            .map(index -> !index.isReady() && new PartitionChanges(before, after).hasReplacedRows(relation.oid())
-                 ? index.withNextEpoch(/* isNowReady= */ false) : index)
+            .map(
+                index ->
+                    !index.isReady()
+                            && new PartitionChanges(before, after).hasReplacedRows(relation.oid())
+                        ? index.withNextEpoch(/* isNowReady= */ false)
+                        : index)
             .toList());
   }
 
@@ -315,7 +319,8 @@ final class CatalogBuilder {
                             .noneMatch(name -> name.equals(shardKey) || name.equals(routingId)))
             .map(
                 key ->
-                    keyBuilder.defineKey(relation, key, root, previous == null ? null : previous.table()))
+                    keyBuilder.defineKey(
+                        relation, key, root, previous == null ? null : previous.table()))
             .toList();
     var table =
         new Table(
@@ -383,7 +388,8 @@ final class CatalogBuilder {
                   case ROW_LOCAL_TRIGGERS -> false;
                   case TRIGGERS ->
                       !relation.triggers().isEmpty()
-                          || after.listPartitions(relation.oid()).stream().anyMatch(other -> !other.triggers().isEmpty());
+                          || after.listPartitions(relation.oid()).stream()
+                              .anyMatch(other -> !other.triggers().isEmpty());
                   case UNIFORM_PARTITIONS -> PartitionRules.hasUniformPartitions(relation, after);
                 })
         .toList();

@@ -1,13 +1,12 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.shard.WriteScope;
-import java.util.stream.Collectors;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.unique.BulkClaimFill;
 import io.kiloshard.proxy.engine.unique.ClaimRepair;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Creates and fills the claim tables of global unique keys, in a transaction that changes the
@@ -68,15 +68,22 @@ record ClaimTables(CatalogAccess access) {
                             : refillTable(table, key, this::claimAllRows)));
   }
 
-  /** Stores the successor of {@code catalog}, in which {@code keys} have their claims, and fills them. */
+  /**
+   * Stores the successor of {@code catalog}, in which {@code keys} have their claims, and fills
+   * them.
+   */
   CompletableFuture<Void> refillKeys(Catalog catalog, List<GlobalUniqueKey> keys) {
     Set<TableName> names = keys.stream().map(GlobalUniqueKey::claims).collect(Collectors.toSet());
     List<Table> tables =
         catalog.tables().stream()
-            .map(table -> table.withGlobalUniqueKeys(
-                table.globalUniqueKeys().stream()
-                    .map(key -> names.contains(key.claims()) ? key.withLacksClaims(false) : key)
-                    .toList()))
+            .map(
+                table ->
+                    table.withGlobalUniqueKeys(
+                        table.globalUniqueKeys().stream()
+                            .map(
+                                key ->
+                                    names.contains(key.claims()) ? key.withLacksClaims(false) : key)
+                            .toList()))
             .toList();
     return access
         .storeCatalog(catalog.shardIds(), catalog.changeSchema(tables), WriteScope.EMPTY)
@@ -96,7 +103,9 @@ record ClaimTables(CatalogAccess access) {
   CompletableFuture<Void> claimAttachedRows(Table partition) {
     return Futures.runSequentially(
         partition.globalUniqueKeys(),
-        key -> new BulkClaimFill(new ClaimStore(getCatalog(), partition, key), access.gateway()).addAllRows());
+        key ->
+            new BulkClaimFill(new ClaimStore(getCatalog(), partition, key), access.gateway())
+                .addAllRows());
   }
 
   /** Replaces all claims. A row of {@code oldBuckets} gets none if another row has its key. */
@@ -115,7 +124,9 @@ record ClaimTables(CatalogAccess access) {
       BiFunction<Table, GlobalUniqueKey, CompletableFuture<?>> action) {
     // A partition shares the claims of its top-level table.
     return Futures.runSequentially(
-        getCatalog().tables().stream().filter(table -> !table.hasTrait(Table.Trait.PARTITION)).toList(),
+        getCatalog().tables().stream()
+            .filter(table -> !table.hasTrait(Table.Trait.PARTITION))
+            .toList(),
         table ->
             Futures.runSequentially(
                 table.globalUniqueKeys().stream().filter(filter).toList(),

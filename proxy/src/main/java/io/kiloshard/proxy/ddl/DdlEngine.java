@@ -108,8 +108,7 @@ public final class DdlEngine {
                   result ->
                       refillClaims(
                           context,
-                          catalog ->
-                              listOutdatedKeys(catalog, reindex, context.getSearchPath()),
+                          catalog -> listOutdatedKeys(catalog, reindex, context.getSearchPath()),
                           result));
       case DdlStatement.ConcurrentIndex index -> {
         requireAutocommit(context, "CREATE INDEX CONCURRENTLY");
@@ -136,7 +135,8 @@ public final class DdlEngine {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "cannot detach partitions concurrently when a default partition exists");
               }
-              return gateway.getCatalog()
+              return gateway
+                  .getCatalog()
                   .resolveTable(statement.table(), context.getSearchPath())
                   .map(table -> TableWait.awaitLongTransactions(context, table.name()))
                   .orElseGet(CompletableFuture::allOf);
@@ -186,14 +186,18 @@ public final class DdlEngine {
     return tables
         .flatMap(table -> table.globalUniqueKeys().stream())
         .filter(
-            key -> key.lacksClaims() || Stream.concat(key.parts().stream()
-                            .filter(part -> part.column() == null)
-                            .map(GlobalUniqueKey.Part::expression),
-                        Stream.ofNullable(key.predicate()))
-                    .flatMap(sql -> Lexer.tokenize(sql).stream())
-                    .anyMatch(
-                        token ->
-                            token.isIdentifier() && catalog.findRoutine(token.value()).isPresent()))
+            key ->
+                key.lacksClaims()
+                    || Stream.concat(
+                            key.parts().stream()
+                                .filter(part -> part.column() == null)
+                                .map(GlobalUniqueKey.Part::expression),
+                            Stream.ofNullable(key.predicate()))
+                        .flatMap(sql -> Lexer.tokenize(sql).stream())
+                        .anyMatch(
+                            token ->
+                                token.isIdentifier()
+                                    && catalog.findRoutine(token.value()).isPresent()))
         .toList();
   }
 
@@ -209,7 +213,9 @@ public final class DdlEngine {
             changeCatalog(
                 context.getGateway(),
                 context.getSettings(),
-                (access, catalog) -> new ClaimTables(access).refillKeys(catalog, keyFinder.apply(catalog))
+                (access, catalog) ->
+                    new ClaimTables(access)
+                        .refillKeys(catalog, keyFinder.apply(catalog))
                         .thenApply(_ -> result)));
   }
 

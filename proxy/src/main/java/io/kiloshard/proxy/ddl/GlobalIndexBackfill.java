@@ -58,7 +58,8 @@ final class GlobalIndexBackfill {
                 SAMPLE_PAGE_COUNT,
                 shardCount,
                 SPLIT_DIVISOR,
-                MIN_SPLIT_ROW_COUNT, BulkTransfer.formatRelationSize("$1::text::regclass"));
+                MIN_SPLIT_ROW_COUNT,
+                BulkTransfer.formatRelationSize("$1::text::regclass"));
     return gateway
         .executeOnShards(
             gateway.getCatalog().shardIds().subList(0, 1),

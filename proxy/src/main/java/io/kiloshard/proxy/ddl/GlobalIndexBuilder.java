@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,7 +25,7 @@ import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.Placement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -85,8 +84,11 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
     // PostgreSQL has no CONCURRENTLY for a partitioned table. ON ONLY takes its place.
     if (statement.isOnly()
         && !context.isInTransactionBlock()
-        && builder.getCatalog().resolveTable(statement.table(), context.getSearchPath())
-            .filter(table -> table.hasTrait(Table.Trait.PARTITIONED)).isPresent()) {
+        && builder
+            .getCatalog()
+            .resolveTable(statement.table(), context.getSearchPath())
+            .filter(table -> table.hasTrait(Table.Trait.PARTITIONED))
+            .isPresent()) {
       return builder.createIndex(context, statement, true);
     }
     return SubstatementContext.runAtomically(
@@ -287,22 +289,30 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                     .collect(
                         Collectors.toMap(
                             row -> new String(row[0], UTF_8), row -> new String(row[1], UTF_8))))
-        .thenCompose(baseTypeNames -> readPartitionKey(access, catalog, sql)
-        .thenCompose(partitionKey -> createTables(access, catalog, sql, sql.formatCreateEntries(baseTypeNames, partitionKey.orElse(null)))));
+        .thenCompose(
+            baseTypeNames ->
+                readPartitionKey(access, catalog, sql)
+                    .thenCompose(
+                        partitionKey ->
+                            createTables(
+                                access,
+                                catalog,
+                                sql,
+                                sql.formatCreateEntries(
+                                    baseTypeNames, partitionKey.orElse(null)))));
   }
 
   private static CompletableFuture<Optional<String>> readPartitionKey(
       CatalogAccess access, Catalog catalog, GlobalIndexSql sql) {
     return sql.isPartitioned()
-        ? access.queryValue(catalog.shardIds().getFirst(), sql.formatSelectPartitionKey()).thenApply(Optional::of)
+        ? access
+            .queryValue(catalog.shardIds().getFirst(), sql.formatSelectPartitionKey())
+            .thenApply(Optional::of)
         : completedFuture(Optional.empty());
   }
 
   private CompletableFuture<Result> createTables(
-      CatalogAccess access,
-      Catalog catalog,
-      GlobalIndexSql sql,
-      String createEntriesSql) {
+      CatalogAccess access, Catalog catalog, GlobalIndexSql sql, String createEntriesSql) {
     Table table = sql.table();
     GlobalIndex index = sql.index();
     if (catalog.findTable(index.entries()).isPresent()) {
@@ -315,7 +325,8 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
     changes.addAll(listDrops(table, unused));
     changes.add(
         new DdlStatement.SchemaChange(
-            createEntriesSql, ChangeKind.CREATE_TABLE,
+            createEntriesSql,
+            ChangeKind.CREATE_TABLE,
             index.entries().toSql(),
             Placement.ofShardKey(GlobalIndexSql.ENTRY_SHARD_KEY),
             Set.of()));

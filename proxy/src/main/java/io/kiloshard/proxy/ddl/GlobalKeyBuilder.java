@@ -33,7 +33,10 @@ final class GlobalKeyBuilder {
    * @param previousTable null unless the table had the same placement before the statement
    */
   GlobalUniqueKey defineKey(
-      Relation relation, Relation.UniqueKey key, @Nullable Table root, @Nullable Table previousTable) {
+      Relation relation,
+      Relation.UniqueKey key,
+      @Nullable Table root,
+      @Nullable Table previousTable) {
     if (root != null) {
       return UniqueKeyRules.definePartitionKey(relation, after, key, root);
     }
@@ -64,7 +67,8 @@ final class GlobalKeyBuilder {
   private GlobalUniqueKey defineNewKey(Relation relation, Relation.UniqueKey key) {
     var claims =
         new TableName(
-            GlobalUniqueKey.CLAIM_SCHEMA, "claims_" + catalog.version() + "_" + outdatedClaims.size());
+            GlobalUniqueKey.CLAIM_SCHEMA,
+            "claims_" + catalog.version() + "_" + outdatedClaims.size());
     outdatedClaims.add(claims);
     return UniqueKeyRules.defineKey(relation, after, key, claims);
   }

@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.proxy.engine.exchange.BulkTransfer;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.proxy.engine.exchange.BulkTransfer;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
@@ -30,7 +30,8 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
   boolean hasReplacedAllRows(long rootOid) {
     List<Relation> leaves = listLeaves(before, rootOid).toList();
     return !leaves.isEmpty()
-        && leaves.stream().allMatch(old -> findPartition(after, old).isPresent() && !hasSameFile(old));
+        && leaves.stream()
+            .allMatch(old -> findPartition(after, old).isPresent() && !hasSameFile(old));
   }
 
   /** Creates and drops the partitions of entry tables, by {@code applyChange}. */
@@ -62,23 +63,34 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
         partition -> indexRows(access, partition, catalog.getPartitionRoot(partition)));
   }
 
-  /** Fills the claims of the detached tables that are small enough for their locks to stay short. */
+  /**
+   * Fills the claims of the detached tables that are small enough for their locks to stay short.
+   */
   CompletableFuture<Void> claimDetachedRows(CatalogAccess access) {
     Catalog catalog = access.gateway().getCatalog();
-    String sizeQuery = "SELECT " + BulkTransfer.formatRelationSize("$1::pg_catalog.text::pg_catalog.regclass");
+    String sizeQuery =
+        "SELECT " + BulkTransfer.formatRelationSize("$1::pg_catalog.text::pg_catalog.regclass");
     return Futures.runSequentially(
         after.relations().stream()
-            .filter(relation -> relation.rootOid() == 0
-                && before.findRelation(relation.oid()).filter(old -> old.rootOid() != 0).isPresent())
+            .filter(
+                relation ->
+                    relation.rootOid() == 0
+                        && before
+                            .findRelation(relation.oid())
+                            .filter(old -> old.rootOid() != 0)
+                            .isPresent())
             .flatMap(relation -> catalog.findTable(relation.name()).stream())
             .filter(table -> !table.globalUniqueKeys().isEmpty())
             .toList(),
         table ->
-            Futures.mapConcurrently(catalog.shardIds(), shardId -> access.queryValue(shardId, sizeQuery, table.name().toSql()))
+            Futures.mapConcurrently(
+                    catalog.shardIds(),
+                    shardId -> access.queryValue(shardId, sizeQuery, table.name().toSql()))
                 .thenCompose(
                     sizes ->
                         sizes.stream().allMatch(size -> Long.parseLong(size) <= MAX_CLAIMED_BYTES)
-                            ? new ClaimTables(access).refillKeys(access.gateway().getCatalog(), table.globalUniqueKeys())
+                            ? new ClaimTables(access)
+                                .refillKeys(access.gateway().getCatalog(), table.globalUniqueKeys())
                             : CompletableFuture.allOf()));
   }
 
@@ -91,14 +103,25 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
             _ ->
                 Futures.runSequentially(
                     root.globalIndexes(),
-                    index -> GlobalIndexBackfill.addExistingRows(access.gateway(), new GlobalIndexSql(partition, index))))
+                    index ->
+                        GlobalIndexBackfill.addExistingRows(
+                            access.gateway(), new GlobalIndexSql(partition, index))))
         .thenCompose(_ -> new ClaimTables(access).claimAttachedRows(partition));
   }
 
   private boolean isAttachedLeaf(Relation relation) {
     return relation.rootOid() != 0
         && !relation.isPartitioned()
-        && before.findRelation(relation.oid()).filter(old -> old.rootOid() == 0 || after.findRelation(old.rootOid()).filter(root -> root.rootOid() != 0).isPresent()).isPresent();
+        && before
+            .findRelation(relation.oid())
+            .filter(
+                old ->
+                    old.rootOid() == 0
+                        || after
+                            .findRelation(old.rootOid())
+                            .filter(root -> root.rootOid() != 0)
+                            .isPresent())
+            .isPresent();
   }
 
   private boolean hasSameFile(Relation old) {
@@ -107,11 +130,14 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
 
   /** Tests whether {@code schema} has a partition of {@code rootOid} that {@code other} lacks. */
   private static boolean hasOtherPartition(ShardSchema schema, ShardSchema other, long rootOid) {
-    return schema.listPartitions(rootOid).stream().anyMatch(partition -> findPartition(other, partition).isEmpty());
+    return schema.listPartitions(rootOid).stream()
+        .anyMatch(partition -> findPartition(other, partition).isEmpty());
   }
 
   private static Optional<Relation> findPartition(ShardSchema schema, Relation partition) {
-    return schema.findRelation(partition.oid()).filter(found -> found.rootOid() == partition.rootOid());
+    return schema
+        .findRelation(partition.oid())
+        .filter(found -> found.rootOid() == partition.rootOid());
   }
 
   private static Stream<Relation> listLeaves(ShardSchema schema, long rootOid) {

@@ -42,7 +42,10 @@ final class PlacementRules {
       throw createError(table, "a partitioned reference table", "Use a plain table.");
     }
     if (table.hasTrait(Table.Trait.PARTITION) && !table.globalIndexes().isEmpty()) {
-      throw createError(table, "a global index of one partition", "Define the global index only on the top-level table.");
+      throw createError(
+          table,
+          "a global index of one partition",
+          "Define the global index only on the top-level table.");
     }
     for (Relation.Attribute attribute : relation.attributes()) {
       // An unsharded table is no exception, since its bucket can move to a shard with other OIDs.

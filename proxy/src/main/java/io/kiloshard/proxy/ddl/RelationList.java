@@ -23,7 +23,9 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
       relationsByOid.put(relation.oid(), relation);
       relationsByName.put(relation.name(), relation);
       if (relation.rootOid() != 0) {
-        partitionsByRootOid.computeIfAbsent(relation.rootOid(), _ -> new ArrayList<>()).add(relation);
+        partitionsByRootOid
+            .computeIfAbsent(relation.rootOid(), _ -> new ArrayList<>())
+            .add(relation);
       }
     }
   }

@@ -1,9 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.catalog.GlobalIndex;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.SchemaHistory;
@@ -34,10 +32,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one statement to every member shard, and stores the catalog that results from it. */
 final class SchemaChanger {
@@ -132,7 +132,7 @@ final class SchemaChanger {
     return changes
         .updateEntryPartitions(access, this::applyInternalChange)
         .thenCompose(_ -> changes.indexAttachedRows(access))
-.thenCompose(_ -> changes.claimDetachedRows(access));
+        .thenCompose(_ -> changes.claimDetachedRows(access));
   }
 
   /**
@@ -259,9 +259,7 @@ final class SchemaChanger {
                     .ifPresent(table -> tables.add(table.name())));
     blockers = new LockBlockers(access, List.copyOf(tables));
     for (TableName name : blockers.tables()) {
-      catalog
-          .findTable(name)
-          .ifPresent(table -> tables.addAll(listDependentTables(table)));
+      catalog.findTable(name).ifPresent(table -> tables.addAll(listDependentTables(table)));
     }
     return blockers
         .waitForVacuums(catalog.shardIds(), change)
@@ -324,8 +322,11 @@ final class SchemaChanger {
     var changes = new ArrayList<DdlStatement.SchemaChange>();
     statements.forEach(
         sql -> changes.add(new DdlStatement.SchemaChange(sql, ChangeKind.OTHER_RELATION_CHANGE)));
-        listClaimTables(catalog).distinct()
-        .filter(name -> next.findTable(name).isPresent() && listClaimTables(next).noneMatch(name::equals))
+    listClaimTables(catalog)
+        .distinct()
+        .filter(
+            name ->
+                next.findTable(name).isPresent() && listClaimTables(next).noneMatch(name::equals))
         .forEach(
             name ->
                 changes.add(

@@ -1,13 +1,13 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
@@ -60,13 +60,20 @@ final class TableWait {
     this.timeoutMillis = timeoutMillis;
   }
 
-  /** Waits for readers and writers, and fails with 55P03 after the session's {@code lock_timeout}. */
+  /**
+   * Waits for readers and writers, and fails with 55P03 after the session's {@code lock_timeout}.
+   */
   static CompletableFuture<Void> awaitLongTransactions(QueryContext context, TableName table) {
-    return awaitHolders(context.getGateway(), table, Holders.READERS_AND_WRITERS, MoveWait.getLockTimeoutMillis(context))
+    return awaitHolders(
+            context.getGateway(),
+            table,
+            Holders.READERS_AND_WRITERS,
+            MoveWait.getLockTimeoutMillis(context))
         .thenAccept(
             hasEnded -> {
               if (!hasEnded) {
-                throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+                throw new SqlException(
+                    SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
               }
             });
   }

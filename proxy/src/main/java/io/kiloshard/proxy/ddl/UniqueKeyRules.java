@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.plan.KeySql;
@@ -67,7 +67,8 @@ final class UniqueKeyRules {
                     .anyMatch(
                         name ->
                             relation.isComputed(name)
-                                || RoutineRules.isAssignedByTrigger(relation, schema, name)), /* lacksClaims= */ false);
+                                || RoutineRules.isAssignedByTrigger(relation, schema, name)),
+            /* lacksClaims= */ false);
     checkKey(relation, key, defined);
     return defined;
   }
@@ -78,9 +79,15 @@ final class UniqueKeyRules {
     GlobalUniqueKey rootKey =
         schema.findRelation(relation.rootOid()).orElseThrow().uniqueKeys().stream()
             .filter(key::hasSameDefinition)
-            .flatMap(equal -> root.globalUniqueKeys().stream().filter(global -> global.name().equals(equal.name())))
+            .flatMap(
+                equal ->
+                    root.globalUniqueKeys().stream()
+                        .filter(global -> global.name().equals(equal.name())))
             .findFirst()
-            .orElseThrow(() -> createError(relation, key, "is not defined on the top-level table " + root.name()));
+            .orElseThrow(
+                () ->
+                    createError(
+                        relation, key, "is not defined on the top-level table " + root.name()));
     GlobalUniqueKey defined = defineKey(relation, schema, key, rootKey.claims());
     if (defined.isAssignedImplicitly() && !rootKey.isAssignedImplicitly()) {
       throw createError(relation, key, "can be set by a trigger that " + root.name() + " lacks");
@@ -104,7 +111,7 @@ final class UniqueKeyRules {
     if (!key.isImmediate()) {
       throw createError(relation, key, "is deferrable");
     }
-    
+
     // SET NULL only removes a key of plain columns.
     boolean ignoresNulls =
         key.nullsDistinct() && key.expressions() == null && key.predicate() == null;

@@ -211,9 +211,7 @@ public final class EffectAnalyzer {
     boolean hasOtherNames =
         written.stream()
             .map(Source::getTable)
-            .anyMatch(
-                table ->
-                    table != null && table.hasUnknownPartitionEffects());
+            .anyMatch(table -> table != null && table.hasUnknownPartitionEffects());
     return reach.hasUnknownChanges || hasOtherNames
         ? null
         : listTables(written, reach.changedTables);
@@ -287,7 +285,11 @@ public final class EffectAnalyzer {
 
   private static List<TableName> listTables(List<Source> sources, Set<TableName> otherTables) {
     return Stream.concat(
-            sources.stream().map(Source::getTable).filter(Objects::nonNull).flatMap(table -> table.listDeclaredNames().stream()), otherTables.stream())
+            sources.stream()
+                .map(Source::getTable)
+                .filter(Objects::nonNull)
+                .flatMap(table -> table.listDeclaredNames().stream()),
+            otherTables.stream())
         .distinct()
         .toList();
   }

@@ -106,7 +106,9 @@ public final class ForeignKeyReach {
                 && written.indexes().stream()
                     .anyMatch(index -> index.unique() && removesKey.test(index.getColumnNames()));
     return mayCascade.test(table)
-        || table.hasTrait(Table.Trait.PARTITIONED) && table.hasUnknownPartitionEffects() && catalog.tables().stream()
+        || table.hasTrait(Table.Trait.PARTITIONED)
+            && table.hasUnknownPartitionEffects()
+            && catalog.tables().stream()
                 .filter(other -> other.hasTrait(Table.Trait.PARTITION))
                 .anyMatch(
                     other ->

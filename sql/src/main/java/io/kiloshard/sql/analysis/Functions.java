@@ -15,7 +15,9 @@ public final class Functions {
   /** The transaction-local setting in which an UPDATE passes a row's old keys to RETURNING. */
   public static final String OLD_KEYS_SETTING = "kiloshard.old_keys";
 
-  /** The function of schema kiloshard that tells an upsert's inserted rows from its updated ones. */
+  /**
+   * The function of schema kiloshard that tells an upsert's inserted rows from its updated ones.
+   */
   public static final String IS_INSERTED_ROW = "is_inserted_row";
 
   private static final Pattern AGGREGATES =

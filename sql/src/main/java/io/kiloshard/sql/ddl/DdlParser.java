@@ -395,8 +395,7 @@ public final class DdlParser {
   }
 
   private static String formatTableName(List<String> nameParts) {
-    return nameParts.stream().map(SqlText::quoteIdentifier)
-        .collect(Collectors.joining("."));
+    return nameParts.stream().map(SqlText::quoteIdentifier).collect(Collectors.joining("."));
   }
 
   private static Placement createPlacement(StorageOptions options, boolean replacesExisting) {

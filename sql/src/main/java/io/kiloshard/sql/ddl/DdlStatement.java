@@ -49,7 +49,8 @@ public sealed interface DdlStatement {
   record Truncate(SchemaChange change) implements DdlStatement {}
 
   /** {@code CREATE INDEX ... WITH (global = true)}, where {@code localIndex} lacks that option. */
-  record GlobalIndex(DdlStatement localIndex, List<String> table, boolean ifNotExists, boolean isOnly)
+  record GlobalIndex(
+      DdlStatement localIndex, List<String> table, boolean ifNotExists, boolean isOnly)
       implements DdlStatement {}
 
   /** {@code REINDEX INDEX}, which also cleans a global index. */

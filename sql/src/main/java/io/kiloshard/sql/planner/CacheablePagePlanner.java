@@ -74,7 +74,8 @@ final class CacheablePagePlanner {
       return null;
     }
     Source source = block.getSources().getFirst();
-    return source.isDistributed() && source.isPlainTable() && !excludesPartitions(analysis, source) ? new CacheablePagePlanner(analysis, requireNonNull(source.getTable()), parameterTypes)
+    return source.isDistributed() && source.isPlainTable() && !excludesPartitions(analysis, source)
+        ? new CacheablePagePlanner(analysis, requireNonNull(source.getTable()), parameterTypes)
             .planSelect(select.where())
         : null;
   }
@@ -182,7 +183,8 @@ final class CacheablePagePlanner {
     int[] types = prefix.selectTypes(parameterTypes);
     String filteredSql =
         prefix.sql() + " AND " + table.formatBucketFilter(source.getQualifier(), types.length + 1);
-    return new CacheablePage(rootTable,
+    return new CacheablePage(
+        rootTable,
         effects.addLateralSql(
             new ShardStatement(
                 prefix.sql(),
@@ -211,7 +213,9 @@ final class CacheablePagePlanner {
         Stream.concat(sortColumns.stream().filter(Column::notNull), Stream.of(partitionColumn))
             .map(Column::name)
             .toList();
-    if (filters.size() > 1 || table.hasTrait(Table.Trait.PARTITION) || requireNonNull(Comparison.matchExpression(filters.getFirst())).columns().size() > 1
+    if (filters.size() > 1
+        || table.hasTrait(Table.Trait.PARTITION)
+        || requireNonNull(Comparison.matchExpression(filters.getFirst())).columns().size() > 1
         // Returning a virtual column evaluates it, which could fail the write.
         || columns.stream().anyMatch(column -> column.generation() == Column.Generation.COMPUTED)
         || table.indexes().stream()

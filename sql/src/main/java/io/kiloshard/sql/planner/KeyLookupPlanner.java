@@ -57,7 +57,9 @@ record KeyLookupPlanner(
           && !source.isInAliasedJoin()
           && source.getConstraint().equals(BucketConstraint.ALL)) {
         for (GlobalUniqueKey key : table.globalUniqueKeys()) {
-          if (!key.lacksClaims()) { candidates.add(new KeyLookupPlanner(planner, analysis, plain, source, table, key)); }
+          if (!key.lacksClaims()) {
+            candidates.add(new KeyLookupPlanner(planner, analysis, plain, source, table, key));
+          }
         }
       }
     }

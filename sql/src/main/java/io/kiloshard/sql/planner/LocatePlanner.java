@@ -63,7 +63,9 @@ final class LocatePlanner {
             ShardStatement.of(ShardStatement.Access.READ, formatTableLock(analysis))
                 .withEffects(
                     new Effects(
-                        identity.table().listDeclaredNames(), List.of(), Set.of(Effects.Flag.PLANNED))),
+                        identity.table().listDeclaredNames(),
+                        List.of(),
+                        Set.of(Effects.Flag.PLANNED))),
             new Binding(
                 Binding.Role.CANDIDATES,
                 planCandidates(analysis, identity, types),

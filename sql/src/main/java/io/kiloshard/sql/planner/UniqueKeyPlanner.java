@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.analysis.Functions;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -10,6 +9,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.plan.ClaimKeysNode;
 import io.kiloshard.sql.plan.KeySql;
 import io.kiloshard.sql.plan.Plan;
@@ -46,7 +46,9 @@ final class UniqueKeyPlanner {
     Table table = requireNonNull(root.findWrittenTable());
     Statement statement = root.getStatement();
     List<GlobalUniqueKey> keys = listAffectedKeys(root);
-    if (!isDelete(statement)) { keys.forEach(key -> key.requireClaims(table.name())); }
+    if (!isDelete(statement)) {
+      keys.forEach(key -> key.requireClaims(table.name()));
+    }
     String qualifier = root.getSources().getFirst().getQualifier();
     Description description =
         planner.getContext().describeStatement(parsed.getSql(), parsed.getDeclaredTypes());
@@ -56,7 +58,9 @@ final class UniqueKeyPlanner {
         (recordingSql != null ? recordingSql : parsed.getSql().substring(0, statement.span().end()))
             + (root.getItems().isEmpty() ? " RETURNING " : ", ")
             + KeySql.formatShardKey(table, qualifier)
-            + ", " + formatIsInserted(table, statement, qualifier) + ", "
+            + ", "
+            + formatIsInserted(table, statement, qualifier)
+            + ", "
             + keys.stream()
                 .map(key -> new KeySql(table, key).formatKeyColumns(qualifier))
                 .collect(joining(", "))
@@ -88,7 +92,8 @@ final class UniqueKeyPlanner {
     }
     return statement.getAssignments().isEmpty()
         ? "'true'"
-        : "kiloshard.%1$s(%2$s.tableoid, %2$s.ctid)::pg_catalog.text".formatted(Functions.IS_INSERTED_ROW, qualifier);
+        : "kiloshard.%1$s(%2$s.tableoid, %2$s.ctid)::pg_catalog.text"
+            .formatted(Functions.IS_INSERTED_ROW, qualifier);
   }
 
   /** Tests whether {@code write} can store a global unique key, which needs a claim. */

@@ -3,6 +3,7 @@ package io.kiloshard.tests.ddl;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
@@ -10,10 +11,9 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.IntStream;
-import io.kiloshard.core.routing.Buckets;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +26,10 @@ class TimePartitionTest {
 
   /** Is on another shard than buyer 1. */
   private static final int OTHER_BUYER =
-      IntStream.range(2, 99).filter(buyer -> (Buckets.hashInteger(buyer) - Buckets.hashInteger(1)) % 2 != 0).findFirst().orElseThrow();
+      IntStream.range(2, 99)
+          .filter(buyer -> (Buckets.hashInteger(buyer) - Buckets.hashInteger(1)) % 2 != 0)
+          .findFirst()
+          .orElseThrow();
 
   private static final String PAGE =
       "SELECT * FROM orders WHERE merchant = %d ORDER BY day %2$s, id %2$s LIMIT 20";
@@ -92,7 +95,9 @@ class TimePartitionTest {
       assertPagesAreExact();
     }
     assertIndexIsExact();
-    assertThat(cluster.queryShards("SELECT count(*) FROM pg_tables WHERE tablename ~ '^kiloshard_index_\\d+_\\d'"))
+    assertThat(
+            cluster.queryShards(
+                "SELECT count(*) FROM pg_tables WHERE tablename ~ '^kiloshard_index_\\d+_\\d'"))
         .containsOnly(List.of("1"));
   }
 
@@ -103,14 +108,17 @@ class TimePartitionTest {
         CREATE_KEY,
         "CREATE TABLE march (LIKE orders) WITH (shard_key = 'buyer')",
         FILL.formatted("march", "2026-03-01", 31, 5000, 8000),
-        "INSERT INTO march SELECT n, -n, 0, '2026-03-01', 'twice' FROM (VALUES (1), (%d)) v(n)".formatted(OTHER_BUYER));
-    String attach = "ALTER TABLE orders ATTACH PARTITION march FOR VALUES FROM ('2026-03-01') TO ('2026-04-01')";
+        "INSERT INTO march SELECT n, -n, 0, '2026-03-01', 'twice' FROM (VALUES (1), (%d)) v(n)"
+            .formatted(OTHER_BUYER));
+    String attach =
+        "ALTER TABLE orders ATTACH PARTITION march FOR VALUES FROM ('2026-03-01') TO ('2026-04-01')";
     Sql.assertSqlState("23505", connection, attach);
 
     schema.executeOnBoth("DELETE FROM march WHERE id < -1", attach);
 
     assertIndexIsExact();
-    assertSameOutcomes("INSERT INTO orders VALUES (%d, -2, 0, '2026-03-01', 'twice')".formatted(OTHER_BUYER));
+    assertSameOutcomes(
+        "INSERT INTO orders VALUES (%d, -2, 0, '2026-03-01', 'twice')".formatted(OTHER_BUYER));
   }
 
   @Test
@@ -121,13 +129,20 @@ class TimePartitionTest {
           "INSERT INTO orders VALUES (%d, -1, 0, '2026-01-02', 'code 1')".formatted(buyer),
           "INSERT INTO january VALUES (%d, -1, 0, '2026-01-02', 'code 1')".formatted(buyer),
           "INSERT INTO january VALUES (%d, -2, 0, '2026-01-09', 'direct')".formatted(buyer),
-          "INSERT INTO orders VALUES (%d, -3, 0, '2026-01-09', 'direct') ON CONFLICT DO NOTHING".formatted(buyer),
-          "INSERT INTO orders VALUES (%d, -4, 0, '2026-02-09', 'upsert'), (9, -%1$d, 0, '2026-01-09', 'new %1$d') ON CONFLICT (code, day) DO UPDATE SET note = excluded.id".formatted(buyer),
+          "INSERT INTO orders VALUES (%d, -3, 0, '2026-01-09', 'direct') ON CONFLICT DO NOTHING"
+              .formatted(buyer),
+          "INSERT INTO orders VALUES (%d, -4, 0, '2026-02-09', 'upsert'), (9, -%1$d, 0, '2026-01-09', 'new %1$d') ON CONFLICT (code, day) DO UPDATE SET note = excluded.id"
+              .formatted(buyer),
           "UPDATE orders SET day = '2026-02-20', code = 'moved' WHERE id = %d".formatted(buyer),
           "UPDATE orders SET code = code WHERE buyer = %d".formatted(buyer));
     }
     schema.assertSameOutcome(
-        "COPY", database -> Sql.copyText(database, "COPY orders (buyer, id, merchant, day, code) FROM STDIN", "2\t-9\t0\t2026-01-02\tcode 1\n"));
+        "COPY",
+        database ->
+            Sql.copyText(
+                database,
+                "COPY orders (buyer, id, merchant, day, code) FROM STDIN",
+                "2\t-9\t0\t2026-01-02\tcode 1\n"));
     assertSameOutcomes(
         "TRUNCATE january",
         "INSERT INTO orders VALUES (2, -1, 0, '2026-01-02', 'code 1')",
@@ -169,7 +184,8 @@ class TimePartitionTest {
     Sql.executeSql(schema.getOracleConnection(), detach);
     assertIndexIsExact();
     schema.executeOnBoth("CREATE TABLE others PARTITION OF orders DEFAULT");
-    Sql.assertSqlState("55000", connection, "ALTER TABLE orders DETACH PARTITION february CONCURRENTLY");
+    Sql.assertSqlState(
+        "55000", connection, "ALTER TABLE orders DETACH PARTITION february CONCURRENTLY");
   }
 
   @Test
@@ -199,7 +215,8 @@ class TimePartitionTest {
   @Test
   void dumpAndNewShardKeepTheIndexAndTheKey() throws SQLException, IOException {
     schema.executeOnBoth(CREATE_INDEX, CREATE_KEY);
-    String dump = cluster.runPostgresProgram("pg_dump", "", "--table=monthly.(orders|january|february*)");
+    String dump =
+        cluster.runPostgresProgram("pg_dump", "", "--table=monthly.(orders|january|february*)");
     Sql.executeSql(connection, "DROP TABLE orders");
     cluster.runPostgresProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
     schema.executeOnBoth("DROP TABLE february_1");
@@ -209,7 +226,8 @@ class TimePartitionTest {
 
     schema.executeOnBoth("TRUNCATE february_0");
     assertIndexIsExact();
-    assertThat(Sql.queryRows(connection, PAGE.formatted(0, "ASC").replace("FROM", "FROM ONLY"))).isEmpty();
+    assertThat(Sql.queryRows(connection, PAGE.formatted(0, "ASC").replace("FROM", "FROM ONLY")))
+        .isEmpty();
     assertSameOutcomes("INSERT INTO orders VALUES (2, -1, 0, '2026-01-02', 'code 1')");
   }
 

@@ -44,7 +44,10 @@ public final class BulkTransfer {
 
   /** An index can be far smaller than the rows, as it stores a repeated key only once. */
   private static final String SIZE_QUERY =
-      "SELECT greatest(%s, %s / 3)".formatted(formatRelationSize("pg_catalog.to_regclass($1)"), formatRelationSize("$2::pg_catalog.text::pg_catalog.regclass"));
+      "SELECT greatest(%s, %s / 3)"
+          .formatted(
+              formatRelationSize("pg_catalog.to_regclass($1)"),
+              formatRelationSize("$2::pg_catalog.text::pg_catalog.regclass"));
 
   /** Up to this estimate on every shard, an exchange costs more than it saves. */
   private static final long MAX_SMALL_BYTES = 16 << 10;
@@ -126,7 +129,9 @@ public final class BulkTransfer {
             });
   }
 
-  /** Returns an expression for the bytes of the table or index {@code relation} and its partitions. */
+  /**
+   * Returns an expression for the bytes of the table or index {@code relation} and its partitions.
+   */
   public static String formatRelationSize(String relation) {
     return "coalesce((SELECT pg_catalog.sum(pg_catalog.pg_relation_size(relid))::pg_catalog.int8 FROM pg_catalog.pg_partition_tree(%1$s)), pg_catalog.pg_relation_size(%1$s))"
         .formatted(relation);

@@ -39,7 +39,7 @@ public final class BulkClaimFill {
           + " + pg_catalog.get_byte(pg_catalog.uuid_send(e.digest), 2)";
 
   private static final String INSERT_CLAIMS =
-"""
+      """
                 WITH sorted AS (SELECT *, digest = pg_catalog.lag(digest) OVER (ORDER BY digest) AS is_repeated FROM %s),
                      stored AS (INSERT INTO %s SELECT digest, shard_key FROM sorted WHERE is_repeated IS NOT TRUE)
                 SELECT DISTINCT digest FROM sorted WHERE is_repeated LIMIT %s""";
@@ -72,12 +72,12 @@ public final class BulkClaimFill {
 
   private CompletableFuture<Void> claimRemainingRows(CompletableFuture<String> transfer) {
     return transfer.thenCompose(
-            condition ->
-                store.visitRows(
-                    gateway,
-                    condition.equals(NO_ROWS) ? BucketSet.EMPTY : BucketSet.ALL,
-                    _ -> condition,
-                    claims -> store.claimBatch(gateway, claims)));
+        condition ->
+            store.visitRows(
+                gateway,
+                condition.equals(NO_ROWS) ? BucketSet.EMPTY : BucketSet.ALL,
+                _ -> condition,
+                claims -> store.claimBatch(gateway, claims)));
   }
 
   /** Returns a condition for the rows {@code t} that may still lack their claims. */
@@ -101,9 +101,7 @@ public final class BulkClaimFill {
                     KeySql.formatShardKey(table, "t"),
                     table.name().toSql()),
             POSITION,
-            rows ->
-                storeFormat
-                    .formatted(rows, claims.toSql(), MAX_REPEATED_COUNT));
+            rows -> storeFormat.formatted(rows, claims.toSql(), MAX_REPEATED_COUNT));
     return new BulkTransfer(gateway, definition, this::recordRepeated)
         .tryTransferRows()
         .thenApply(isTransferred -> isTransferred ? formatRemainingRows() : ALL_ROWS);

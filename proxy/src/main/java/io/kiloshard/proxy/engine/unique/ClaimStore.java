@@ -213,8 +213,6 @@ public final class ClaimStore {
                 SqlText.quoteLiteral(table.name().toSql())));
   }
 
-  
-
   KeySql getSql() {
     return sql;
   }
@@ -254,7 +252,9 @@ public final class ClaimStore {
         "SELECT %s, %s FROM %s t WHERE %s"
             .formatted(
                 sql.formatKeyColumns("t"),
-                KeySql.formatShardKey(table, "t"), sql.table().name().toSql(), condition);
+                KeySql.formatShardKey(table, "t"),
+                sql.table().name().toSql(),
+                condition);
     return new ShardCall(
         new ShardStatement(
             query, query + " AND " + table.formatBucketFilter("t", 1), new int[0], Access.READ),
