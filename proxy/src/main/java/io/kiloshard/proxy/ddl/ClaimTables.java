@@ -35,7 +35,8 @@ record ClaimTables(CatalogAccess access) {
   /** The wait holds the catalog lock, which the awaited transaction can need. */
   private static final long MAX_WRITER_WAIT_MILLIS = 60_000;
 
-  private static final String COLUMNS = " (digest pg_catalog.uuid PRIMARY KEY, shard_key pg_catalog.text, token pg_catalog.int8)";
+  private static final String COLUMNS =
+      " (digest pg_catalog.uuid PRIMARY KEY, shard_key pg_catalog.text, token pg_catalog.int8)";
 
   /**
    * Creates each of {@code names} that does not exist by {@code applyChange}, and fills them all.
@@ -55,7 +56,8 @@ record ClaimTables(CatalogAccess access) {
     newNames.forEach(
         name ->
             changes.add(
-                createChange("CREATE TABLE " + name.toSql() + COLUMNS, name, ClaimStore.SHARD_KEY)));
+                createChange(
+                    "CREATE TABLE " + name.toSql() + COLUMNS, name, ClaimStore.SHARD_KEY)));
     return Futures.runSequentially(changes, applyChange::apply)
         .thenCompose(
             _ ->
