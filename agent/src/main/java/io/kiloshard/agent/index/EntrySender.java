@@ -5,6 +5,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;
@@ -131,7 +132,7 @@ final class EntrySender {
     sendCall(destination, buckets, new ShardCall(store.checked(), Parameters.ofText(entries)))
         .exceptionallyCompose(
             failure ->
-                SqlException.from(failure).mayBeDomainViolation()
+                SqlState.mayBeViolation(SqlException.from(failure).getSqlState())
                     ? sendCall(
                         destination,
                         buckets,
