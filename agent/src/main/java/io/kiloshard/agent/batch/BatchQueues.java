@@ -19,7 +19,7 @@ public final class BatchQueues {
    */
   private static final long MIXED_BATCH_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  /** Below this batch interval, waiting for a commit would dominate the latency of a read. */
+  /** Up to this batch interval, waiting for a commit would dominate the latency of a read. */
   private static final long MIXED_BATCH_MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final ShardResources shard;
@@ -69,7 +69,7 @@ public final class BatchQueues {
     }
     long intervalNanos = shard.pacer().getIntervalNanos();
     StatementBatcher writeBatcher =
-        mixesReadsAndWrites && intervalNanos >= MIXED_BATCH_MIN_INTERVAL_NANOS
+        mixesReadsAndWrites && intervalNanos > MIXED_BATCH_MIN_INTERVAL_NANOS
             ? writeBatchers.get(settings)
             : null;
     return writeBatcher != null

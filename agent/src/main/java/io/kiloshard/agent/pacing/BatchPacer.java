@@ -30,6 +30,17 @@ public final class BatchPacer {
   private static final long STATEMENT_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(60);
 
   private static final int UNPACED_COUNT = 64;
+  /**
+   * With this many connections in one sample, most of the clients' sessions are in the network or
+   * on other hosts, so the statements in progress understate them. See journal/many-proxies.md.
+   */
+  private static final int MANY_SENDERS_COUNT = 32;
+
+  /** The interval that many senders allow, once the target is exceeded by the utilization below. */
+  private static final long MANY_SENDERS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final double MANY_SENDERS_FULL_EXCESS = 0.2;
+
   private static final double BUSY_UTILIZATION = 0.5;
 
   /** The statements of a shard in one sample from which reports yield. They alone cause fewer. */
@@ -62,6 +73,8 @@ public final class BatchPacer {
   private double averagePendingCount;
   private double lastStatementsPerShard;
   private double averageSampleCount;
+  private long sampleIndex;
+  private int senderCount;
   private long intervalNanos;
   private long cycleStartNanos;
 
@@ -75,6 +88,21 @@ public final class BatchPacer {
   /** Whether saving CPU time matters more than latency. */
   public boolean isHostBusy() {
     return averageUtilization > BUSY_UTILIZATION;
+  }
+
+  /** Returns the action that one connection runs for each of its requests. */
+  public Runnable createSenderCounter() {
+    return new Runnable() {
+      private long countedSampleIndex = -1;
+
+      @Override
+      public void run() {
+        if (countedSampleIndex != sampleIndex) {
+          countedSampleIndex = sampleIndex;
+          senderCount++;
+        }
+      }
+    };
   }
 
   public ReportQueue getReportQueue() {
@@ -127,12 +155,16 @@ public final class BatchPacer {
         FULL_BATCH_SIZE
             * TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MILLIS)
             / averageSampleCount;
+    double allowedNanos = (averagePendingCount - UNPACED_COUNT) * STATEMENT_COST_NANOS;
+    if (senderCount >= MANY_SENDERS_COUNT) {
+      double share = (averageUtilization - targetUtilization) / MANY_SENDERS_FULL_EXCESS;
+      allowedNanos = Math.max(allowedNanos, Math.min(share, 1) * MANY_SENDERS_INTERVAL_NANOS);
+    }
+    senderCount = 0;
+    sampleIndex++;
     intervalNanos =
         Math.clamp(
-            (long)
-                Math.min((averagePendingCount - UNPACED_COUNT) * STATEMENT_COST_NANOS, fillNanos),
-            0,
-            (long) (intervalFraction * maxIntervalNanos));
+            (long) Math.min(allowedNanos, fillNanos), 0, (long) (intervalFraction * maxIntervalNanos));
     cycleStartNanos = nowNanos - (long) (cyclePhase * intervalNanos);
   }
 

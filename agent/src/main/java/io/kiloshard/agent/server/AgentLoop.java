@@ -80,6 +80,6 @@ public final class AgentLoop {
   }
 
   public RpcHandler createHandler(RpcPeer peer) {
-    return new ProxyConnection(agent, loop, pages, sharedPages, publisher, peer);
+    return new ProxyConnection(agent, loop, pages, sharedPages, publisher, pacer, peer);
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
@@ -58,6 +59,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private final PageService pages;
   private final SharedPageLoop sharedPages;
   private final ChangePublisher publisher;
+  private final Runnable senderCounter;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
   private final ShardRequestCodec codec = new ShardRequestCodec();
@@ -69,7 +71,9 @@ final class ProxyConnection implements RpcHandler, PageSource {
       PageService pages,
       SharedPageLoop sharedPages,
       ChangePublisher publisher,
+      BatchPacer pacer,
       RpcPeer peer) {
+    senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;
     this.publisher = publisher;
@@ -106,6 +110,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   }
 
   private void receiveProxyRequest(ShardRequestCodec decoder, int requestId, ByteBuf payload) {
+    senderCounter.run();
     long proxyTime = payload.readLong();
     ShardRequest request = decoder.decodeRequest(payload);
     ReplySink replySink =

@@ -1,5 +1,8 @@
 package io.kiloshard.agent.pacing;
 
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -13,6 +16,7 @@ class BatchPacerTest {
   private final BatchPacer pacer = new BatchPacer(MAX_INTERVAL_NANOS, 0.7, 1);
   private int statementsPerSample = 10;
   private int statementCount;
+  private List<Runnable> senders = List.of();
 
   @Test
   void intervalFollowsCpuUtilization() {
@@ -24,6 +28,18 @@ class BatchPacerTest {
   @Test
   void smallPoolIsNotDelayedOnABusyHost() {
     assertThat(recordSamples(1, 64)).isZero();
+  }
+
+  @Test
+  void manySendersArePacedWithFewStatementsInProgress() {
+    senders = Stream.generate(pacer::createSenderCounter).limit(300).toList();
+
+    assertThat(recordSamples(0.6, 10)).isZero();
+    assertThat(recordSamples(0.8, 10)).isCloseTo(500_000, withinPercentage(2));
+    assertThat(recordSamples(1, 10)).isEqualTo(1_000_000);
+
+    senders = Collections.nCopies(300, senders.getFirst());
+    assertThat(recordSamples(1, 10)).isZero();
   }
 
   @Test
@@ -74,6 +90,7 @@ class BatchPacerTest {
 
   private long recordSamples(double utilization, int pendingCount) {
     for (int index = 0; index < 20; index++) {
+      senders.forEach(Runnable::run);
       statementCount += statementsPerSample;
       pacer.recordSample(utilization, new BatchPacer.Demand(pendingCount, statementCount), 0);
     }

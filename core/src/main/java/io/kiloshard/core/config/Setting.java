@@ -71,7 +71,11 @@ public enum Setting {
   SHARD_BATCH_SCHEDULING(true),
   /** Event loop threads of each agent. A proxy with another value is served more slowly. */
   AGENT_EVENT_LOOPS(1, 1, 64),
-  /** Threads that read and write an agent's TCP connections instead of its event loops. */
+  /**
+   * Threads that read and write an agent's TCP connections instead of its event loops. One takes a
+   * fifth off a loop that many proxies use. It is off because it adds a quarter to the agent's CPU
+   * time, so it is for a saturated loop beside idle CPUs. See journal/many-proxies.md.
+   */
   AGENT_SOCKET_THREADS(0, 0, 64),
   /** Whether processes on an agent's host reach it through a Unix socket instead of TCP. */
   AGENT_LOCAL_SOCKET(true),
