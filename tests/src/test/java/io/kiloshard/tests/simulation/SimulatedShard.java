@@ -79,7 +79,7 @@ final class SimulatedShard implements DiskWitness {
             agentLoop,
             channel ->
                 RpcServer.serveChannel(
-                    channel, channel.eventLoop(), security, agent.getControlMethods(), server::createHandler)));
+                    channel, agentLoop, security, agent.getControlMethods(), server::createHandler)));
     BucketSet buckets = agent.getRoutingTable().getBuckets(info.id());
     agentLoop.execute(() -> runtime.getGate().setState(buckets, buckets, List.of()));
     try {
