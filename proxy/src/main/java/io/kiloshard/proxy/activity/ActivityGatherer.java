@@ -1,0 +1,185 @@
+package io.kiloshard.proxy.activity;
+
+import io.kiloshard.core.activity.ActivitySection;
+import io.kiloshard.core.activity.ShardActivity;
+import io.kiloshard.core.config.AccessLevel;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Asks all proxies and agents at once. Its methods block, and add a message to {@code warnings} for
+ * each node that does not answer. Thread-safe.
+ */
+public final class ActivityGatherer {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** Each gathering holds the state of the whole cluster in memory. */
+  private static final int MAX_CONCURRENT_COUNT = 8;
+
+  private static final long QUEUE_TIMEOUT_SECONDS = 10;
+
+  private final Supplier<ClusterConfig> config;
+  private final Supplier<RoutingTable> routing;
+  private final ControlClient client;
+  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_COUNT, true);
+
+  public ActivityGatherer(
+      Supplier<ClusterConfig> config, Supplier<RoutingTable> routing, ControlClient client) {
+    this.config = config;
+    this.routing = routing;
+    this.client = client;
+  }
+
+  /** Returns what {@code user} may see of {@code sections}. {@code processId} is the caller's. */
+  public ActivityDocument gatherActivity(
+      Set<ActivitySection> sections, String user, int processId, List<String> warnings)
+      throws InterruptedException {
+    if (!permits.tryAcquire(QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new SqlException(
+          SqlState.OVERLOADED, "too many concurrent queries of the cluster's statistics views");
+    }
+    try {
+      boolean isPrivileged =
+          config.get().findUser(user).filter(found -> found.access() == AccessLevel.MIGRATION).isPresent();
+      return new ActivityDocument(
+          gatherState(sections, warnings), sections, user, processId, isPrivileged);
+    } finally {
+      permits.release();
+    }
+  }
+
+  public void interruptSessions(
+      Collection<Integer> processIds, boolean terminates, List<String> warnings) {
+    List<NodeConfig> proxies = config.get().getNodes(Role.PROXY);
+    Map<String, CompletableFuture<Boolean>> calls = new HashMap<>();
+    processIds.stream()
+        .collect(Collectors.groupingBy(id -> proxies.get(SessionActivity.findProxyIndex(id))))
+        .forEach(
+            (proxy, ids) ->
+                calls.put(
+                    proxy.name(),
+                    startCall(
+                        proxy.getRpcAddress(),
+                        SessionActivity.INTERRUPT_METHOD,
+                        new SessionActivity.Interruption(ids, terminates),
+                        Boolean.class)));
+    awaitReplies(calls, "its sessions may continue", warnings);
+  }
+
+  public void resetStatements(List<String> warnings) {
+    awaitReplies(
+        callProxies(true, StatementTotals.RESET_METHOD, Empty.class),
+        "it may keep its totals",
+        warnings);
+  }
+
+  private ClusterState gatherState(Set<ActivitySection> sections, List<String> warnings) {
+    RoutingTable table = routing.get();
+    boolean hasSessions = sections.contains(ActivitySection.SESSIONS);
+    var sessionCalls =
+        callProxies(
+            hasSessions || sections.contains(ActivitySection.SIGNALS),
+            SessionActivity.LIST_METHOD,
+            SessionActivity.Listing.class);
+    var statementCalls =
+        callProxies(
+            sections.contains(ActivitySection.STATEMENTS),
+            StatementTotals.LIST_METHOD,
+            StatementTotals.Listing.class);
+    // Without sections, the statement reads only its own PID.
+    List<ShardInfo> shards = sections.isEmpty() ? List.of() : table.shards();
+    boolean needsShards = hasSessions || sections.contains(ActivitySection.COUNTERS);
+    Map<Address, CompletableFuture<ShardActivity.Report>> agentCalls = new HashMap<>();
+    for (ShardInfo shard : shards) {
+      agentCalls.computeIfAbsent(
+          shard.getPrimaryNode().agentAddress(),
+          address ->
+              startCall(
+                      address.toSocketAddress(),
+                      ShardActivity.METHOD,
+                      new ShardActivity.Request(sections),
+                      ShardActivity.Report.class)
+                  .exceptionally(_ -> new ShardActivity.Report(Map.of())));
+    }
+
+    var sessions = awaitReplies(sessionCalls, "its sessions are missing", warnings);
+    var statements = awaitReplies(statementCalls, "its statements are missing", warnings);
+    Map<Integer, ShardActivity> shardsById = new HashMap<>();
+    agentCalls.values().forEach(call -> shardsById.putAll(call.join().shardsById()));
+    List<Integer> missingShardIds = new ArrayList<>();
+    for (ShardInfo shard : shards) {
+      ShardNode primary = shard.getPrimaryNode();
+      if (!shardsById.containsKey(shard.id())) {
+        missingShardIds.add(shard.id());
+        if (needsShards) {
+          warnings.add(
+              "%s on %s did not answer, so its waits, locks and counters are missing"
+                  .formatted(shard.name(), primary.agentName()));
+        }
+      }
+    }
+    return new ClusterState(
+        table,
+        sessions,
+        StatementTable.mergeTotals(
+            statements.values().stream().map(StatementTotals.Listing::statements).toList()),
+        shardsById,
+        missingShardIds);
+  }
+
+  private <R> Map<String, CompletableFuture<R>> callProxies(
+      boolean isNeeded, String method, Class<R> replyType) {
+    Map<String, CompletableFuture<R>> calls = new LinkedHashMap<>();
+    if (isNeeded) {
+      for (NodeConfig proxy : config.get().getNodes(Role.PROXY)) {
+        calls.put(proxy.name(), startCall(proxy.getRpcAddress(), method, new Empty(), replyType));
+      }
+    }
+    return calls;
+  }
+
+  private <R> CompletableFuture<R> startCall(
+      InetSocketAddress address, String method, Object request, Class<R> replyType) {
+    return client.callAsync(address, method, request, replyType, TIMEOUT);
+  }
+
+  private static <R> Map<String, R> awaitReplies(
+      Map<String, CompletableFuture<R>> callsByNode, String consequence, List<String> warnings) {
+    Map<String, R> replies = new LinkedHashMap<>();
+    callsByNode.forEach(
+        (nodeName, call) -> {
+          try {
+            replies.put(nodeName, call.join());
+          } catch (CompletionException e) {
+            warnings.add(
+                "%s did not answer, so %s: %s"
+                    .formatted(nodeName, consequence, SqlException.from(e).getMessage()));
+          }
+        });
+    return replies;
+  }
+}
