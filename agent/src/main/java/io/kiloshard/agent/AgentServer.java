@@ -1,5 +1,7 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.activity.ActivityReporter;
+import io.kiloshard.agent.activity.HealthMetrics;
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -132,6 +134,8 @@ public final class AgentServer implements AutoCloseable {
     closeActions.add(CapacityProbe.install(context)::interrupt);
     closeActions.add(MachineReporter.install(context));
     OldTransactionReporter.install(context);
+    ActivityReporter.install(context);
+    HealthMetrics.install(context);
     ArchiveService.install(context);
     ChangeLogService.install(context);
 

@@ -18,6 +18,7 @@ import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.metadata.RestartNotice;
+import io.kiloshard.proxy.activity.ActivityGatherer;
 import io.kiloshard.proxy.ddl.AnalysisUpgrade;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
@@ -95,7 +96,14 @@ public final class ProxyServer implements AutoCloseable {
     controlClient = new ControlClient(security);
     var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
     Map<EventLoop, SessionServices> services =
-        createServices(config, group, view, security, schemaCleaner, slots);
+        createServices(
+            config,
+            group,
+            view,
+            security,
+            schemaCleaner,
+            slots,
+            new ActivityGatherer(() -> config, view::getRoutingTable, controlClient));
     ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
@@ -142,7 +150,8 @@ public final class ProxyServer implements AutoCloseable {
       ClusterView view,
       RpcSecurity security,
       TemporarySchemaCleaner schemaCleaner,
-      ReplicationSlots slots) {
+      ReplicationSlots slots,
+      ActivityGatherer activityGatherer) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
@@ -160,6 +169,7 @@ public final class ProxyServer implements AutoCloseable {
               schemaCleaner,
               settingResolver,
               slots,
+              activityGatherer,
               resultMemory));
     }
     return services;

@@ -118,7 +118,9 @@ public final class ActivityReporter {
     for (BackendUse use : uses) {
       BackendUse earlier = earlierUsesByPid.get(use.pid());
       // The queries may have seen another transaction on a backend that has changed its owner.
-      if (use.pid() != 0 && earlier != null && earlier.transactionId().equals(use.transactionId())) {
+      if (use.pid() != 0
+          && earlier != null
+          && earlier.transactionId().equals(use.transactionId())) {
         sessionIdsByPid.put(use.pid(), use.sessionId());
       }
       if (use.advisoryKey() != null) {

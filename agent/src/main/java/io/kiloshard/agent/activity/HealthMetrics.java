@@ -57,7 +57,11 @@ public final class HealthMetrics {
 
   private Sample querySample(Connection connection) throws SQLException {
     ShardInfo shard =
-        runtime.getAgent().getRoutingTable().findShard(runtime.getShardId()).orElse(runtime.getInfo());
+        runtime
+            .getAgent()
+            .getRoutingTable()
+            .findShard(runtime.getShardId())
+            .orElse(runtime.getInfo());
     Object[] nodeNames = shard.nodes().stream().map(ShardNode::name).toArray();
     try (var query = connection.prepareStatement(QUERY)) {
       query.setArray(1, connection.createArrayOf("text", nodeNames));

@@ -189,6 +189,11 @@ public final class RowQueues {
       return queue.head == null || hasTurn() ? null : queue.head.transactionId;
     }
 
+    /** Returns the statement of that head. */
+    public @Nullable PendingStatement findHead() {
+      return queue.head == null || hasTurn() ? null : queue.head.statement;
+    }
+
     /** Whether it is certain that whatever blocks the head also blocks this statement. */
     public boolean sharesBlockers() {
       return isBlocked || queue.head == null || !queue.head.statement.isRunning();

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.activity.ActivitySection;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.pgwire.client.ResponseBodies;
@@ -138,7 +139,10 @@ final class ResponseDecoder extends ByteToMessageDecoder {
       // Cancelling a commit, as an operator could, ends its wait for the standbys with no error.
       backend.reportLoss("a commit was not replicated: " + notice.getMessage());
     } else if (commandIndex < commands.size()) {
-      commands.get(commandIndex).addNotice(notice, MAX_NOTICE_COUNT);
+      boolean isAction = notice.hasSqlState(ActivitySection.ACTION_SQL_STATE);
+      commands
+          .get(commandIndex)
+          .addNotice(notice, isAction ? ActivitySection.MAX_ACTION_COUNT : MAX_NOTICE_COUNT);
     }
   }
 

@@ -3,6 +3,7 @@ package io.kiloshard.agent.pacing;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.metrics.LatencyHistograms;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.LoadReport;
@@ -10,6 +11,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,11 +25,16 @@ public final class ShardMetrics {
   public final Counter isolatedStatements;
   public final Counter rejectedStatements;
 
+  /** A histogram update costs about as much as the rest of a statement's metrics together. */
+  private static final int LATENCY_SAMPLE_INTERVAL = 16;
+
   private record WaitCounters(Counter count, Counter seconds) {}
 
   private final Map<WaitReason, WaitCounters> waitCounters = new EnumMap<>(WaitReason.class);
   private final Counter statements;
   private final Counter lateStatements;
+  private final Timer sampledLatency;
+  private long latencyCount;
   private final long targetLatencyNanos;
   private final long[] countsByBucket = new long[Buckets.COUNT];
   private final ShardRuntime runtime;
@@ -40,6 +47,7 @@ public final class ShardMetrics {
     tags = Tags.of("shard", runtime.getInfo().name());
     statements = registry.counter("kiloshard.agent.statements", tags);
     lateStatements = registry.counter("kiloshard.agent.late.statements", tags);
+    sampledLatency = LatencyHistograms.register("kiloshard.agent.sampled.latency", tags, registry);
     targetLatencyNanos =
         TimeUnit.MILLISECONDS.toNanos(
             runtime.getAgent().getConfig().getLong(Setting.MOVE_TARGET_LATENCY_MILLIS));
@@ -58,6 +66,9 @@ public final class ShardMetrics {
 
   /** Records a batched statement or a commit. Others can be slow because of their locks or size. */
   public void recordLatency(long latencyNanos) {
+    if (latencyCount++ % LATENCY_SAMPLE_INTERVAL == 0) {
+      sampledLatency.record(latencyNanos, TimeUnit.NANOSECONDS);
+    }
     if (latencyNanos > targetLatencyNanos) {
       lateStatements.increment();
     }

@@ -227,11 +227,13 @@ public final class TransactionTable implements TransactionControl {
 
   @Override
   public List<BackendUse> listBackends() {
-    return hasLongTransaction
-        ? describeTransactions(
-            transaction ->
-                TransactionDescriptions.describeBackend(transaction, parts.host.getNanos()))
-        : List.of();
+    return hasLongTransaction ? listAllBackends() : List.of();
+  }
+
+  /** As {@link #listBackends}, however young the transactions are. */
+  public List<BackendUse> listAllBackends() {
+    return describeTransactions(
+        transaction -> TransactionDescriptions.describeBackend(transaction, parts.host.getNanos()));
   }
 
   @Override

@@ -7,7 +7,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
-import io.kiloshard.proxy.frontend.SessionActivity;
+import io.kiloshard.proxy.activity.SessionActivity;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -76,12 +77,13 @@ final class QueryCommand {
       @Mixin ClusterOptions options)
       throws IOException {
     ClusterConfig config = options.readConfig();
-    var request = new SessionActivity.Interruption(processId, terminates);
+    var request = new SessionActivity.Interruption(List.of(processId), terminates);
+    int proxyIndex = SessionActivity.findProxyIndex(processId);
     List<NodeConfig> proxies = config.getNodes(Role.PROXY);
     try (var client = new ControlClient(RpcSecurity.from(config))) {
-      if (request.findProxyIndex() >= proxies.size()
+      if (proxyIndex >= proxies.size()
           || !client.call(
-              proxies.get(request.findProxyIndex()).getRpcAddress(),
+              proxies.get(proxyIndex).getRpcAddress(),
               SessionActivity.INTERRUPT_METHOD,
               request,
               Boolean.class,
@@ -100,7 +102,7 @@ final class QueryCommand {
             session.processId(),
             proxy.name(),
             session.user(),
-            session.clientAddress(),
+            NetUtil.toSocketAddressString(session.clientHost(), session.clientPort()),
             session.applicationName(),
             session.state(),
             session.durationMillis(),

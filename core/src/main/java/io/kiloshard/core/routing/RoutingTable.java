@@ -48,6 +48,11 @@ public record RoutingTable(
     return shards.stream().filter(shard -> shard.name().equals(name)).findAny();
   }
 
+  /** Also names a shard that has been removed. */
+  public String getShardName(int shardId) {
+    return findShard(shardId).map(ShardInfo::name).orElse("shard " + shardId);
+  }
+
   public BucketSet getBuckets(int shardId) {
     return BucketSet.fromPredicate(bucket -> owners[bucket] == shardId);
   }

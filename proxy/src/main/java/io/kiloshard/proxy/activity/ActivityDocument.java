@@ -116,7 +116,11 @@ public final class ActivityDocument {
             (shardId, shard) -> {
               var translator =
                   new ShardTranslator(
-                      shardId, state.getShardName(shardId), shard, processIdsBySession, processes);
+                      shardId,
+                      state.routing().getShardName(shardId),
+                      shard,
+                      processIdsBySession,
+                      processes);
               translator.recordWaits();
               rows.addAll(translator.listShardProcesses());
               locks.addAll(translator.listLocks());
@@ -126,7 +130,8 @@ public final class ActivityDocument {
         .forEach(
             (proxyName, listing) -> {
               for (SessionActivity session : listing.sessions()) {
-                ProcessState process = processes.getOrDefault(session.processId(), new ProcessState());
+                ProcessState process =
+                    processes.getOrDefault(session.processId(), new ProcessState());
                 rows.add(describeSession(session, process, state).put("proxy", proxyName));
               }
             });
@@ -168,7 +173,7 @@ public final class ActivityDocument {
     }
     process.shardIds.addAll(session.shardIds());
     ArrayNode shardNames = row.putArray("shards");
-    process.shardIds.forEach(shardId -> shardNames.add(state.getShardName(shardId)));
+    process.shardIds.forEach(shardId -> shardNames.add(state.routing().getShardName(shardId)));
     if (!session.state().equals(SessionActivity.ACTIVE)) {
       return row.put("wait_event_type", "Client").put("wait_event", "ClientRead");
     }
@@ -182,6 +187,6 @@ public final class ActivityDocument {
         ? row
         : row.put("wait_event_type", wait.type())
             .put("wait_event", wait.event())
-            .put("wait_shard", state.getShardName(wait.shardId()));
+            .put("wait_shard", state.routing().getShardName(wait.shardId()));
   }
 }

@@ -64,7 +64,11 @@ public final class ActivityGatherer {
     }
     try {
       boolean isPrivileged =
-          config.get().findUser(user).filter(found -> found.access() == AccessLevel.MIGRATION).isPresent();
+          config
+              .get()
+              .findUser(user)
+              .filter(found -> found.access() == AccessLevel.MIGRATION)
+              .isPresent();
       return new ActivityDocument(
           gatherState(sections, warnings), sections, user, processId, isPrivileged);
     } finally {

@@ -32,14 +32,16 @@ record NormalizedStatement(long queryId, String text) {
         token = tokens.get(++index);
       }
       boolean isConstant = isConstant(token);
-      hash = addToHash(hash, isConstant || token.kind() == TokenKind.PARAMETER ? "" : token.value());
+      hash =
+          addToHash(hash, isConstant || token.kind() == TokenKind.PARAMETER ? "" : token.value());
       if (text.length() < MAX_TEXT_LENGTH) {
         text.append(source, offset, start);
         text.append(isConstant ? "$" + ++parameterNumber : source.substring(start, token.end()));
       }
       offset = token.end();
     }
-    return new NormalizedStatement(hash, SessionActivity.truncateText(text.toString(), MAX_TEXT_LENGTH));
+    return new NormalizedStatement(
+        hash, SessionActivity.truncateText(text.toString(), MAX_TEXT_LENGTH));
   }
 
   /** The end of a truncated text can lie inside a string or a comment. */

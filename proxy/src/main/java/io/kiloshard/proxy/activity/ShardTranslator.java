@@ -29,6 +29,9 @@ final class ShardTranslator {
           "table_lock", "relation",
           "advisory_lock", "advisory");
 
+  private static final Set<String> SCHEMA_LOCK_MODES =
+      Set.of("ShareLock", "ShareRowExclusiveLock", "ExclusiveLock", "AccessExclusiveLock");
+
   private final int shardId;
   private final String shardName;
   private final ShardActivity shard;
@@ -38,6 +41,9 @@ final class ShardTranslator {
 
   /** The server's processes that block another, or have a long transaction. */
   private final Set<Integer> notablePids = new HashSet<>();
+
+  /** The locks for which a request can wait in the agent. */
+  private final List<ShardActivity.Lock> agentBlockers;
 
   ShardTranslator(
       int shardId,
@@ -50,6 +56,14 @@ final class ShardTranslator {
     this.shard = shard;
     this.processIdsBySession = processIdsBySession;
     this.processes = processes;
+    agentBlockers =
+        shard.locks().stream()
+            .filter(
+                lock ->
+                    lock.advisoryKey() != null
+                        || lock.columns().has("relation_name")
+                            && SCHEMA_LOCK_MODES.contains(lock.columns().path("mode").asText()))
+            .toList();
     for (ShardActivity.Backend backend : shard.backends()) {
       leaderPids.put(backend.pid(), backend.leaderPid());
       notablePids.addAll(backend.blockerPids());
@@ -92,8 +106,8 @@ final class ShardTranslator {
       process.recordWait(shardId, ProcessState.AGENT_WAIT_TYPE, wait.reason());
     }
     process.blockerIds.addAll(translateSessions(wait.blockerSessionIds()));
-    for (ShardActivity.Lock lock : shard.locks()) {
-      if (lockType != null && blocksRequest(lock, wait)) {
+    for (ShardActivity.Lock lock : agentBlockers) {
+      if (blocksRequest(lock, wait)) {
         process.blockerIds.addAll(translateHolder(lock.pid(), lock.advisoryKey()));
       }
     }
@@ -106,8 +120,6 @@ final class ShardTranslator {
       return wait.advisoryKey().equals(lock.advisoryKey()) && columns.path("granted").asBoolean();
     }
     return wait.reason().equals("table_lock")
-        && columns.path("mode").asText().matches("(Share|ShareRowExclusive|(Access)?Exclusive)Lock")
-        && columns.path("locktype").asText().equals("relation")
         && columns.path("relation_name").asText().equals(wait.tableName())
         && columns.path("schema_name").asText().equals(wait.schemaName());
   }
@@ -117,7 +129,9 @@ final class ShardTranslator {
     List<ObjectNode> rows = new ArrayList<>();
     for (ShardActivity.Backend backend : shard.backends()) {
       int processId = translatePid(backend.pid());
-      if (processId < 0 && backend.pid() == backend.leaderPid() && notablePids.contains(backend.pid())) {
+      if (processId < 0
+          && backend.pid() == backend.leaderPid()
+          && notablePids.contains(backend.pid())) {
         ObjectNode row = backend.columns().put("pid", processId);
         row.putArray("shards").add(shardName);
         rows.add(row);
@@ -167,7 +181,8 @@ final class ShardTranslator {
     }
     String[] parts = key.split(",", -1);
     long first = Long.parseLong(parts[0]);
-    return row.put("classid", Integer.toUnsignedLong((int) (parts.length == 1 ? first >> 32 : first)))
+    return row.put(
+            "classid", Integer.toUnsignedLong((int) (parts.length == 1 ? first >> 32 : first)))
         .put("objid", Integer.toUnsignedLong((int) Long.parseLong(parts[parts.length - 1])))
         .put("objsubid", parts.length);
   }
@@ -181,7 +196,8 @@ final class ShardTranslator {
   /** One backend holds the session-level advisory locks of many sessions. */
   private List<Integer> translateHolder(int pid, @Nullable String advisoryKey) {
     int processId = translatePid(pid);
-    List<Long> sharers = advisoryKey == null ? null : shard.sessionIdsByAdvisoryKey().get(advisoryKey);
+    List<Long> sharers =
+        advisoryKey == null ? null : shard.sessionIdsByAdvisoryKey().get(advisoryKey);
     return processId < 0 && sharers != null ? translateSessions(sharers) : List.of(processId);
   }
 

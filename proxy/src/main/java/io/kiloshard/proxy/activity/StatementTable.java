@@ -50,7 +50,8 @@ public final class StatementTable {
         evictStatements();
       }
       StatementTotals totals =
-          totalsByKey.computeIfAbsent(key, _ -> StatementTotals.createEmpty(key, normalized.text()));
+          totalsByKey.computeIfAbsent(
+              key, _ -> StatementTotals.createEmpty(key, normalized.text()));
       if (cacheKey.length() <= NormalizedStatement.MAX_SOURCE_LENGTH) {
         if (cachedCharacterCount > MAX_CACHED_CHARACTER_COUNT) {
           clearTexts();
@@ -83,7 +84,9 @@ public final class StatementTable {
   public static List<StatementTotals> mergeTotals(Collection<List<StatementTotals>> parts) {
     Map<StatementTotals.Key, StatementTotals> merged = new HashMap<>();
     parts.forEach(
-        part -> part.forEach(totals -> merged.merge(totals.getKey(), totals, StatementTotals::addTotals)));
+        part ->
+            part.forEach(
+                totals -> merged.merge(totals.getKey(), totals, StatementTotals::addTotals)));
     return List.copyOf(merged.values());
   }
 

@@ -21,6 +21,8 @@ public interface ActivityAccess {
     CompletableFuture<Result> runActions(Supplier<CompletableFuture<Result>> read);
   }
 
+  String getShardName(int shardId);
+
   /** Warns the client of each node that does not answer. */
   CompletableFuture<Snapshot> gatherActivity(Set<ActivitySection> sections);
 }

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.CallProfile;
 import io.kiloshard.proxy.routing.StatementStatistics;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,14 +42,18 @@ record ExplainOperator(QueryEngine engine, Operator input, boolean analyzes) imp
       QueryContext context, Parameters parameters, List<String> plan) {
     StatementStatistics statistics = context.getGateway().getStatistics();
     statistics.resetCounters();
+    var profile = new CallProfile();
+    statistics.setProfile(profile);
     long startNanos = Environment.getNanos();
     return input
         .execute(context, parameters)
         .thenCompose(result -> Results.consumeBatches(result, _ -> CompletableFuture.allOf()))
-        .thenApply(
+        .thenCompose(
             _ -> {
+              statistics.setProfile(null);
               var lines = new ArrayList<>(plan);
               lines.addAll(statistics.getStageSummaries());
+              int planLineCount = lines.size();
               lines.add("Shards: " + statistics.getShardCount());
               lines.add("Rows From Shards: " + statistics.getRowCount());
               lines.add("Shard Requests: " + statistics.getRequestCount());
@@ -57,7 +62,13 @@ record ExplainOperator(QueryEngine engine, Operator input, boolean analyzes) imp
                       Locale.ROOT,
                       "Execution Time: %.3f ms",
                       (Environment.getNanos() - startNanos) / 1e6));
-              return lines;
+              return new SlowestShard(engine, context)
+                  .describeShard(profile.listCandidates())
+                  .thenApply(
+                      shardLines -> {
+                        lines.addAll(planLineCount, shardLines);
+                        return lines;
+                      });
             });
   }
 }

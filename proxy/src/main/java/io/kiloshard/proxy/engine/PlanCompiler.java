@@ -3,6 +3,7 @@ package io.kiloshard.proxy.engine;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
+import io.kiloshard.sql.plan.BindActivityNode;
 import io.kiloshard.sql.plan.BindLiteralsNode;
 import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.sql.plan.BindValueNode;
@@ -159,6 +160,7 @@ final class PlanCompiler {
           new MapParametersOperator(node.sql()::selectParameters, compileNode(node.input()));
       case BindLiteralsNode node ->
           MapParametersOperator.bindLiterals(node.literals(), compileNode(node.input()));
+      case BindActivityNode node -> new BindActivityOperator(node, compileNode(node.input()));
       case BindStreamNode node -> new BindStreamOperator(compileNode(node.input()));
       case BindValueNode node -> new BindValueOperator(node.value(), compileNode(node.input()));
       case SumShardsNode node ->

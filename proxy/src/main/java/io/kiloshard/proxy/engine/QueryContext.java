@@ -45,6 +45,13 @@ public interface QueryContext {
   /** Returns the JSON document with the session's settings, cursors and advisory locks. */
   byte[] describeSession();
 
+  ActivityAccess getActivity();
+
+  /** Returns the shard that runs the statement's routed calls instead of the home shard, or -1. */
+  default int getSubstituteShardId() {
+    return -1;
+  }
+
   /** Returns the JSON document with the replication slots and the stream's current position. */
   CompletableFuture<byte[]> describeChangeStream();
 

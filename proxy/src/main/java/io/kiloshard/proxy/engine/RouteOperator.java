@@ -118,6 +118,9 @@ record RouteOperator(RouteNode node, int maxBytes) implements CursorOperator {
   }
 
   CompletableFuture<Result> executeOnBucket(QueryContext context, int bucket, ShardCall call) {
+    if (context.getSubstituteShardId() >= 0) {
+      return context.getGateway().executeOnShard(context.getSubstituteShardId(), call);
+    }
     return sendCall(
         node.readsNoState() ? context.getDetachedGateway() : context.getGateway(), bucket, call);
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class SubstatementContext implements QueryContext {
   private final QueryContext session;
   private final ShardGateway gateway;
+  private int substituteShardId = -1;
   private long lastId;
 
   private SubstatementContext(QueryContext session, ShardGateway gateway) {
@@ -30,6 +31,23 @@ public final class SubstatementContext implements QueryContext {
 
   public static QueryContext createContext(QueryContext session, ShardGateway gateway) {
     return new SubstatementContext(session, gateway);
+  }
+
+  /** See {@link #getSubstituteShardId}. */
+  static QueryContext createOnShard(QueryContext session, int shardId) {
+    var context = new SubstatementContext(session, session.getGateway());
+    context.substituteShardId = shardId;
+    return context;
+  }
+
+  @Override
+  public int getSubstituteShardId() {
+    return substituteShardId;
+  }
+
+  @Override
+  public ActivityAccess getActivity() {
+    return session.getActivity();
   }
 
   @Override

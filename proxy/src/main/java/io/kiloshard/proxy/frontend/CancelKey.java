@@ -4,10 +4,4 @@ package io.kiloshard.proxy.frontend;
  * The BackendKeyData of a session. The high bits of {@code processId} are the index of its proxy,
  * which makes it unique in the cluster.
  */
-record CancelKey(int processId, int secretKey) {
-  static final int SESSION_NUMBER_BITS = 20;
-
-  static int extractProxyIndex(int processId) {
-    return processId >>> SESSION_NUMBER_BITS;
-  }
-}
+record CancelKey(int processId, int secretKey) {}

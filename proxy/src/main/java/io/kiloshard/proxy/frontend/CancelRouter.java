@@ -7,6 +7,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.proxy.activity.SessionActivity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -43,7 +44,7 @@ final class CancelRouter {
 
   /** Completes, on any thread, once the session has seen the request or cannot be reached. */
   CompletableFuture<Void> routeCancel(CancelKey key) {
-    int proxyIndex = CancelKey.extractProxyIndex(key.processId());
+    int proxyIndex = SessionActivity.findProxyIndex(key.processId());
     if (proxyIndex == connections.getProxyIndex()) {
       return connections.cancelStatement(key);
     }

@@ -7,6 +7,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.pgwire.server.BackendMessages;
+import io.kiloshard.proxy.activity.SessionActivity;
 import io.kiloshard.proxy.session.Session;
 import io.kiloshard.proxy.session.SessionClient;
 import io.kiloshard.proxy.session.SessionServices;
@@ -18,7 +19,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -210,13 +210,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   Optional<SessionActivity> describeActivity() {
     return Optional.ofNullable(established)
+        .filter(_ -> !isTerminated)
         .map(
             parts ->
-                parts
-                    .activity()
-                    .describeActivity(
-                        NetUtil.toSocketAddressString(
-                            (InetSocketAddress) channel.remoteAddress())));
+                parts.activity().describeActivity((InetSocketAddress) channel.remoteAddress()));
   }
 
   void terminateByAdministrator() {

@@ -2,10 +2,17 @@ package io.kiloshard.proxy.frontend;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.proxy.activity.SessionActivity;
 import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The authenticated connections of a proxy, by process ID. Thread-safe. */
 final class ConnectionRegistry {
@@ -28,8 +35,8 @@ final class ConnectionRegistry {
     }
     int processId;
     do {
-      lastSessionNumber = lastSessionNumber % ((1 << CancelKey.SESSION_NUMBER_BITS) - 1) + 1;
-      processId = proxyIndex << CancelKey.SESSION_NUMBER_BITS | lastSessionNumber;
+      lastSessionNumber = lastSessionNumber % ((1 << SessionActivity.SESSION_NUMBER_BITS) - 1) + 1;
+      processId = proxyIndex << SessionActivity.SESSION_NUMBER_BITS | lastSessionNumber;
     } while (connections.putIfAbsent(processId, connection) != null);
     return new CancelKey(processId, random.nextInt());
   }
@@ -59,31 +66,43 @@ final class ConnectionRegistry {
             connection.getEventLoop());
   }
 
-  /** Serves an operator's request. Returns whether the session exists. */
-  boolean interruptSession(SessionActivity.Interruption request) {
-    ClientConnection connection = connections.get(request.processId());
-    if (connection != null) {
-      connection
-          .getEventLoop()
-          .execute(
-              request.terminate()
-                  ? connection::terminateByAdministrator
-                  : () -> connection.cancelStatement("administrator request"));
-    }
-    return connection != null;
+  /** Blocks until the sessions have seen {@code request}. Returns whether all of them exist. */
+  boolean interruptSessions(SessionActivity.Interruption request) {
+    List<ClientConnection> targets =
+        request.processIds().stream().map(connections::get).filter(Objects::nonNull).toList();
+    return callOnLoops(
+                targets,
+                connection -> {
+                  if (request.terminate()) {
+                    connection.terminateByAdministrator();
+                  } else {
+                    connection.cancelStatement("user request");
+                  }
+                  return connection;
+                })
+            .count()
+        == request.processIds().size();
   }
 
   /** Blocks until each event loop has described its sessions. */
   SessionActivity.Listing listSessions() {
-    var activities =
-        connections.values().stream()
-            .map(
-                connection ->
-                    CompletableFuture.supplyAsync(
-                        connection::describeActivity, connection.getEventLoop()))
-            .toList();
     return new SessionActivity.Listing(
-        activities.stream().flatMap(activity -> activity.join().stream()).toList());
+        callOnLoops(connections.values(), ClientConnection::describeActivity)
+            .flatMap(Optional::stream)
+            .toList());
+  }
+
+  /** Each connection gets a task of its own, so that a loop serves its clients in between. */
+  private static <T> Stream<T> callOnLoops(
+      Collection<ClientConnection> targets, Function<ClientConnection, T> action) {
+    List<CompletableFuture<T>> calls =
+        targets.stream()
+            .map(
+                target ->
+                    CompletableFuture.supplyAsync(
+                        () -> action.apply(target), target.getEventLoop()))
+            .toList();
+    return calls.stream().map(CompletableFuture::join).toList().stream();
   }
 
   /** Closes each connection as soon as it is idle outside a transaction. */

@@ -1,15 +1,10 @@
 package io.kiloshard.proxy.frontend;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.core.shard.Result;
 import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.engine.PlanningTasks;
-import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.session.ClientStatement;
 import io.kiloshard.proxy.session.Portal;
 import io.kiloshard.proxy.session.QuerySyntax;
@@ -17,13 +12,10 @@ import io.kiloshard.proxy.session.Session;
 import io.kiloshard.proxy.session.StatementPosition;
 import io.kiloshard.proxy.session.StatementText;
 import io.kiloshard.proxy.session.TransactionBlock;
-import io.kiloshard.proxy.session.setting.SettingResolver;
-import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.syntax.StatementSplitter;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -40,9 +32,8 @@ final class QueryProtocol {
   private final MessageOutput output;
   private final CopyStream copyStream;
   private final ActivityTracker activity;
-  private final Supplier<ResultSpool> spoolFactory;
+  private final ReplyWriter replies;
   private final Pipeline pipeline;
-  private @Nullable SettingValues reportedSettings;
 
   /** Whether a portal's RowDescription waits for the Execute that follows its Describe. */
   private boolean isDescribeDeferred;
@@ -71,7 +62,7 @@ final class QueryProtocol {
     this.output = output;
     this.copyStream = copyStream;
     this.activity = activity;
-    this.spoolFactory = spoolFactory;
+    replies = new ReplyWriter(session, output, copyStream, activity, spoolFactory);
     pipeline = new Pipeline(session, activity);
   }
 
@@ -237,7 +228,7 @@ final class QueryProtocol {
 
   void writeReadyForQuery() {
     activity.finishStatement();
-    reportSettings();
+    replies.reportSettings();
     TransactionBlock transaction = session.getTransaction();
     BackendMessages.writeReadyForQuery(
         output.getBuffer(), transaction.hasFailed() ? 'E' : transaction.isOpen() ? 'T' : 'I');
@@ -247,19 +238,7 @@ final class QueryProtocol {
   }
 
   void reportSettings() {
-    SettingValues settings = session.getSettingValues();
-    if (settings.equals(reportedSettings)) {
-      return;
-    }
-    for (String name : SettingResolver.listReportedNames(settings.getServerMajorVersion())) {
-      String key = name.toLowerCase(Locale.ROOT);
-      if (reportedSettings == null
-          || !settings.getValue(key).equals(reportedSettings.getValue(key))) {
-        BackendMessages.writeParameterStatus(output.getBuffer(), name, settings.getValue(key));
-      }
-    }
-    output.configureSocket(settings);
-    reportedSettings = settings;
+    replies.reportSettings();
   }
 
   /** A client keeps sending COPY data until it has read the error that ended the COPY. */
@@ -385,9 +364,9 @@ final class QueryProtocol {
         .thenCompose(
             result -> {
               if (statement.returnsRows()) {
-                writeRowDescription(statement, portal.getParameters());
+                replies.writeRowDescription(statement, portal.getParameters());
               }
-              return writeRows(result);
+              return replies.writeRows(result);
             })
         // As in PostgreSQL, a failed commit replaces the last CommandComplete.
         .thenCompose(
@@ -395,7 +374,7 @@ final class QueryProtocol {
               // Nor does the timeout cover that commit, which evaluates the holdable cursors.
               activity.cancelTimeout();
               return (isLast ? session.getTransaction().commitImplicit() : DONE)
-                  .thenRun(() -> writeCompletion(commandTag));
+                  .thenRun(() -> replies.writeCompletion(statement.getText(), commandTag));
             });
   }
 
@@ -442,7 +421,7 @@ final class QueryProtocol {
         () -> {
           BackendMessages.writeParameterDescription(
               output.getBuffer(), statement.getParameterTypes());
-          writeRowDescription(statement, Parameters.EMPTY);
+          replies.writeRowDescription(statement, Parameters.EMPTY);
         });
     return DONE;
   }
@@ -455,7 +434,8 @@ final class QueryProtocol {
       // Only the execution reveals whether DDL on another proxy has changed the columns.
       isDescribeDeferred = true;
     } else {
-      pipeline.writeReply(() -> writeRowDescription(portal.getStatement(), portal.getParameters()));
+      pipeline.writeReply(
+          () -> replies.writeRowDescription(portal.getStatement(), portal.getParameters()));
     }
     return DONE;
   }
@@ -510,11 +490,12 @@ final class QueryProtocol {
             result -> {
               portal.getStatement().pinDescription();
               if (describes) {
-                writeRowDescription(portal.getStatement(), portal.getParameters());
+                replies.writeRowDescription(portal.getStatement(), portal.getParameters());
               }
-              return writeRows(result);
+              return replies.writeRows(result);
             })
-        .thenAccept(this::writeCompletion);
+        .thenAccept(
+            commandTag -> replies.writeCompletion(portal.getStatement().getText(), commandTag));
   }
 
   private CompletableFuture<Void> closeObject(ClientMessage.Close close) {
@@ -523,44 +504,5 @@ final class QueryProtocol {
     }
     return (close.isPortal() ? session.getPortals().closePortal(close.name()) : DONE)
         .thenRun(() -> BackendMessages.writeCloseComplete(output.getBuffer()));
-  }
-
-  private void writeRowDescription(ClientStatement statement, Parameters parameters) {
-    Description description = statement.pinDescription();
-    if (description.fields() != null) {
-      BackendMessages.writeRowDescription(output.getBuffer(), description.fields(), parameters);
-    } else {
-      BackendMessages.writeNoData(output.getBuffer());
-    }
-  }
-
-  /** Writes all batches of a result, as fast as the client reads, and returns the command tag. */
-  private CompletableFuture<String> writeRows(Result result) {
-    if (result.continuation() == null) {
-      output.writeRows(result.rows());
-      // A commit must not overtake rows that a disconnecting client never receives.
-      return session.isInTransactionBlock() && result.rows().rowCount() > 0
-          ? output.awaitDrained().thenApply(_ -> result.commandTag())
-          : completedFuture(result.commandTag());
-    }
-    ResultSpool spool = spoolFactory.get();
-    return Results.consumeBatches(
-        spool.wrapResult(result),
-        rows -> {
-          output.writeRows(rows);
-          return spool.spoolUntil(output.awaitWritable());
-        });
-  }
-
-  private void writeCompletion(String commandTag) {
-    activity.finishStatement();
-    copyStream.finishCopyOut();
-    if (commandTag.isEmpty()) {
-      BackendMessages.writeEmptyQueryResponse(output.getBuffer());
-    } else if (commandTag.equals(Portal.SUSPENDED)) {
-      BackendMessages.writePortalSuspended(output.getBuffer());
-    } else {
-      BackendMessages.writeCommandComplete(output.getBuffer(), commandTag);
-    }
   }
 }

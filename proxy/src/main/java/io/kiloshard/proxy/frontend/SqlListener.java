@@ -9,6 +9,8 @@ import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.SpoolFile;
+import io.kiloshard.proxy.activity.SessionActivity;
+import io.kiloshard.proxy.activity.StatementTotals;
 import io.kiloshard.proxy.session.SessionServices;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -59,9 +61,11 @@ public final class SqlListener {
     methods.registerMethod(
         SessionActivity.INTERRUPT_METHOD,
         SessionActivity.Interruption.class,
-        connections::interruptSession);
+        connections::interruptSessions);
     methods.registerMethod(
         ScatteredStatement.LIST_METHOD, Empty.class, _ -> metrics.scatterProfiler.listStatements());
+    methods.registerMethod(StatementTotals.LIST_METHOD, Empty.class, _ -> metrics.listTotals());
+    methods.registerMethod(StatementTotals.RESET_METHOD, Empty.class, _ -> metrics.resetTotals());
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override

@@ -2,13 +2,22 @@ package io.kiloshard.proxy.frontend;
 
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.metrics.LatencyHistograms;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.proxy.activity.StatementTable;
+import io.kiloshard.proxy.activity.StatementTotals;
 import io.kiloshard.proxy.routing.StatementStatistics;
 import io.kiloshard.proxy.session.Session;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
-import java.time.Duration;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,19 +30,14 @@ final class StatementMetrics {
 
   private final MeterRegistry registry;
   private final Timer latency;
+  private final Map<EventLoop, StatementTable> tablesByLoop = new ConcurrentHashMap<>();
   private final long slowThresholdNanos;
   private volatile long nextLogNanos = Environment.getNanos();
 
   StatementMetrics(MeterRegistry registry, long slowThresholdMillis) {
     this.registry = registry;
     slowThresholdNanos = TimeUnit.MILLISECONDS.toNanos(slowThresholdMillis);
-    latency =
-        Timer.builder("kiloshard.proxy.statement")
-            .serviceLevelObjectives(
-                IntStream.of(1, 2, 5, 10, 25, 100, 500, 2000)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(registry);
+    latency = LatencyHistograms.register("kiloshard.proxy.statement", Tags.empty(), registry);
   }
 
   void recordStatement(Session session, String sql, long startNanos, long endNanos) {
@@ -54,6 +58,25 @@ final class StatementMetrics {
           index == null ? "" : " suggested_index=[" + index + "]",
           LiteralMask.maskLiterals(sql));
     }
+  }
+
+  StatementTable getTable(EventLoop loop) {
+    return tablesByLoop.computeIfAbsent(loop, _ -> new StatementTable());
+  }
+
+  /** Blocks the caller. */
+  StatementTotals.Listing listTotals() {
+    var parts = new ArrayList<List<StatementTotals>>();
+    tablesByLoop.forEach(
+        (loop, table) -> parts.add(CompletableFuture.supplyAsync(table::copyTotals, loop).join()));
+    return new StatementTotals.Listing(StatementTable.mergeTotals(parts));
+  }
+
+  /** Blocks the caller. */
+  Empty resetTotals() {
+    tablesByLoop.forEach(
+        (loop, table) -> CompletableFuture.runAsync(table::resetTotals, loop).join());
+    return new Empty();
   }
 
   void recordError(SqlException error) {

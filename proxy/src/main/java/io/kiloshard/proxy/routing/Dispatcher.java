@@ -270,6 +270,7 @@ final class Dispatcher {
         owner == null && statement.equals(session.getStatement())
             ? session.deadline.sendRequest(sender)
             : sender.apply(0);
+    reply = statement.statistics.measureCall(shardId, call, reply);
     if (!writes) {
       return reply;
     }
@@ -308,7 +309,9 @@ final class Dispatcher {
 
   /** A redirect updates the routing. Outages are left to the requests for single shards. */
   CompletableFuture<ShardReply> sendPageRequest(ShardGroup group, ShardRequest request) {
-    return sendAutocommit(request)
+    return statement
+        .statistics
+        .measurePage(request, sendAutocommit(request))
         .thenCompose(
             reply ->
                 reply.isStaleCatalog()

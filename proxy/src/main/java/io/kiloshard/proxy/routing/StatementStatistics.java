@@ -1,11 +1,15 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the shard work of one client statement, for EXPLAIN ANALYZE and the slow-query log. */
 public final class StatementStatistics {
@@ -14,6 +18,29 @@ public final class StatementStatistics {
   private int requestCount;
   private long exchangedBytes;
   private List<String> stageSummaries = List.of();
+
+  /** Null unless EXPLAIN ANALYZE runs the statement. */
+  private @Nullable CallProfile profile;
+
+  public void setProfile(@Nullable CallProfile profile) {
+    this.profile = profile;
+  }
+
+  CompletableFuture<ShardReply> measureCall(
+      int shardId, ShardCall call, CompletableFuture<ShardReply> reply) {
+    return profile == null ? reply : profile.measureCall(shardId, call, reply);
+  }
+
+  CompletableFuture<ShardReply> measurePage(
+      ShardRequest request, CompletableFuture<ShardReply> reply) {
+    return profile == null
+        ? reply
+        : profile.measurePage(
+            request instanceof ShardRequest.ReadSharedPage shared
+                ? shared.page()
+                : (ShardRequest.ReadPage) request,
+            reply);
+  }
 
   void recordReply(int shardId, int replyRowCount) {
     shardIds.set(shardId);

@@ -31,6 +31,11 @@ record ActivityQueries(Session session, ActionNotices notices) implements Activi
             });
   }
 
+  @Override
+  public String getShardName(int shardId) {
+    return session.getServices().shardClient().getView().getRoutingTable().getShardName(shardId);
+  }
+
   private BlockingCalls createCalls() {
     return new BlockingCalls(session.getServices().shardClient().getEventLoop());
   }
@@ -44,7 +49,9 @@ record ActivityQueries(Session session, ActionNotices notices) implements Activi
     session.checkNotCancelled();
   }
 
-  /** A client's function can raise the same notices, so {@code document} decides what is allowed. */
+  /**
+   * A client's function can raise the same notices, so {@code document} decides what is allowed.
+   */
   private CompletableFuture<?> performActions(ActivityDocument document, List<String> actions) {
     session.getGateway().recordIrreversibleEffect();
     List<String> warnings = new ArrayList<>();

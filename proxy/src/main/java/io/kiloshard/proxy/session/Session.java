@@ -8,6 +8,7 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.proxy.engine.ActivityAccess;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.routing.StatementGroup;
@@ -47,6 +48,7 @@ public final class Session implements QueryContext {
   private final TemporaryRelations temporaryRelations = new TemporaryRelations(this);
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
+  private final ActivityQueries activity;
   private final ResultMemory.Account memoryAccount;
   private @Nullable SqlException cancellation;
 
@@ -61,7 +63,9 @@ public final class Session implements QueryContext {
       SessionServices services,
       SessionClient client,
       SessionGateway gateway,
-      TransactionalSettings settings) {
+      TransactionalSettings settings,
+      ActionNotices notices) {
+    activity = new ActivityQueries(this, notices);
     this.services = services;
     this.client = client;
     this.gateway = gateway;
@@ -77,9 +81,10 @@ public final class Session implements QueryContext {
   /** Opens a session for an authenticated {@code user}, with the parameters of its login. */
   public static CompletableFuture<Session> open(
       SessionServices services, SessionClient client, String user, Map<String, String> parameters) {
+    var notices = new ActionNotices(client);
     var gateway =
         new SessionGateway(
-            services.shardClient(), new SessionSettings(user, Map.of()), client::sendNotice);
+            services.shardClient(), new SessionSettings(user, Map.of()), notices::handleNotice);
     SettingResolver resolver = services.settingResolver();
     return gateway.runStatement(
         () ->
@@ -94,7 +99,7 @@ public final class Session implements QueryContext {
                           .thenApply(
                               _ -> {
                                 settings.finishLogin();
-                                return new Session(services, client, gateway, settings);
+                                return new Session(services, client, gateway, settings, notices);
                               });
                     }));
   }
@@ -306,6 +311,11 @@ public final class Session implements QueryContext {
   public CompletableFuture<byte[]> describeChangeStream() {
     return new BlockingCalls(services.shardClient().getEventLoop())
         .runOffLoop(() -> Json.encode(services.slots().describeSlots()));
+  }
+
+  @Override
+  public ActivityAccess getActivity() {
+    return activity;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.session;
 
 import io.kiloshard.id.IdClient;
+import io.kiloshard.proxy.activity.ActivityGatherer;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
@@ -17,4 +18,5 @@ public record SessionServices(
     TemporarySchemaCleaner temporarySchemaCleaner,
     SettingResolver settingResolver,
     ReplicationSlots slots,
+    ActivityGatherer activityGatherer,
     ResultMemory resultMemory) {}

@@ -239,6 +239,11 @@ public final class TransactionBlock {
     }
   }
 
+  /** Returns 0 if no statement has needed that time yet. */
+  public long findStartMicros() {
+    return startMicros;
+  }
+
   long getStartMicros() {
     if (startMicros == 0) {
       startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Environment.getInstant());

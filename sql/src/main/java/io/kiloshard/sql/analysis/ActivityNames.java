@@ -28,7 +28,7 @@ public final class ActivityNames {
 
   public static final Map<String, Set<ActivitySection>> FUNCTIONS =
       Map.of(
-          "pg_blocking_pids", Set.of(SESSIONS),
+          "pg_blocking_pids", Set.of(SESSIONS, LOCKS),
           "pg_cancel_backend", Set.of(SIGNALS),
           "pg_terminate_backend", Set.of(SIGNALS),
           "pg_stat_statements_reset", Set.of(RESET));

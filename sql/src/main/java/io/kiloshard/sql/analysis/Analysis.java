@@ -50,6 +50,8 @@ public record Analysis(
     INSPECTS_TYPES,
     /** Has an unqualified name that may belong to a relation with unknown columns. */
     AMBIGUOUS_NAMES,
+    /** Uses a view or a function of {@link ActivityNames}. */
+    READS_ACTIVITY,
     /** Calls a function that a user has defined. */
     CALLS_ROUTINE
   }

@@ -121,7 +121,11 @@ final class ExpressionBinder {
       bindExpressions(call.getChildren(), scope);
       return;
     }
-    Functions.checkAllowed(call.getName());
+    if (call.names().size() <= 2 && ActivityNames.FUNCTIONS.containsKey(call.getName())) {
+      binder.features.add(Feature.READS_ACTIVITY);
+    } else {
+      Functions.checkAllowed(call.getName());
+    }
     Block block = scope.block();
     int referenceCount = block.references.size();
     int outerReferenceCount = block.outerReferenceCount;

@@ -58,7 +58,11 @@ final class FromBinder {
     source.table = table;
     source.view = binder.catalog.resolveView(names, binder.searchPath).orElse(null);
     if (table == null && source.view == null) {
-      ServerState.checkRelation(names.getLast());
+      if (ActivityNames.RELATIONS.containsKey(names.getLast())) {
+        binder.features.add(Analysis.Feature.READS_ACTIVITY);
+      } else {
+        ServerState.checkRelation(names.getLast());
+      }
     }
     source.isHome = table == null || table.kind() == Table.Kind.UNSHARDED;
     if (reference.isSampled()) {

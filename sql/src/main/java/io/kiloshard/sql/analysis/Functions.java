@@ -56,7 +56,7 @@ public final class Functions {
   private static final Pattern SESSION_STATE =
       Pattern.compile(
           "set_config|setseed|currval|lastval|pg_notify|pg_(try_)?advisory_(un)?lock\\w*"
-              + "|pg_(cancel|terminate)_backend|pg_logical_emit_message|pg_export_snapshot|set_limit|isn_weak");
+              + "|pg_(cancel|terminate)_backend|pg_stat_statements_reset|pg_logical_emit_message|pg_export_snapshot|set_limit|isn_weak");
 
   /** These reach rows that the planner cannot see, or store data that no move would copy. */
   private static final Pattern HIDDEN_ACCESS =

@@ -39,6 +39,6 @@ public final class ServerState {
   public static SqlException createError(String subject) {
     return SqlException.unsupported(
         subject + " is not supported, because it would describe only one shard",
-        "Connect to each shard directly, or use the commands kiloshard query list and kiloshard status.");
+        "Use pg_stat_activity, pg_locks, pg_stat_statements, the metrics or the command kiloshard status.");
   }
 }

@@ -1,6 +1,7 @@
 package io.kiloshard.sql.command;
 
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.analysis.ActivityNames;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
@@ -30,11 +31,9 @@ public final class SessionCallParser {
           Map.entry("setseed", "Generate seeded random values in the application."),
           Map.entry("pg_notify", CommandParser.NOTIFY_HINT),
           Map.entry("pg_export_snapshot", "Read through a single connection."),
-          Map.entry("inet_client_addr", "Use the command: kiloshard query list."),
-          Map.entry("inet_client_port", "Use the command: kiloshard query list."),
+          Map.entry("inet_client_addr", "Read client_addr in pg_stat_activity."),
+          Map.entry("inet_client_port", "Read client_port in pg_stat_activity."),
           Map.entry("current_query", "Pass the text as a parameter."),
-          Map.entry("pg_cancel_backend", "Use the command: kiloshard query cancel."),
-          Map.entry("pg_terminate_backend", "Use the command: kiloshard query cancel --terminate."),
           Map.entry("has_invalid_time", "Run the statement itself."));
 
   private SessionCallParser() {}
@@ -55,13 +54,25 @@ public final class SessionCallParser {
       }
       String name = tokens.get(index).value();
       // A shard has the session's settings, so it can evaluate current_setting anywhere.
-      if (KINDS.get(name) != SessionCall.Kind.CURRENT_SETTING) {
+      if (KINDS.get(name) != SessionCall.Kind.CURRENT_SETTING
+          && !(KINDS.get(name) == SessionCall.Kind.PG_BACKEND_PID && namesActivity(tokens))) {
         throw SqlException.unsupported(
             name + "() is not supported" + (KINDS.containsKey(name) ? " in this position" : ""),
             REFUSAL_HINTS.getOrDefault(name, "Call it in a SELECT of its own, without FROM."));
       }
     }
     return List.of();
+  }
+
+  /** The planner supplies the session's PID together with the cluster's activity. */
+  private static boolean namesActivity(List<Token> tokens) {
+    return tokens.stream()
+        .filter(Token::isIdentifier)
+        .map(Token::value)
+        .anyMatch(
+            name ->
+                ActivityNames.RELATIONS.containsKey(name)
+                    || ActivityNames.FUNCTIONS.containsKey(name));
   }
 
   private static boolean isCandidateCall(List<Token> tokens, int index) {

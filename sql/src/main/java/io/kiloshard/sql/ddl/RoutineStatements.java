@@ -8,6 +8,7 @@ import io.kiloshard.core.catalog.TableAccess;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.View;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.analysis.ActivityNames;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
@@ -204,6 +205,7 @@ final class RoutineStatements {
   }
 
   private void checkAnalysis(Analysis analysis) {
+    ActivityNames.checkUnused(analysis);
     for (Source source : analysis.root().getSubtreeSources()) {
       Table table = source.getTable();
       boolean isInsertTarget = source.getBlock().getStatement() instanceof Insert;

@@ -11,6 +11,7 @@ public sealed interface PlanNode
         UniqueKeyNode,
         AlternativesNode,
         AtomicNode,
+        BindActivityNode,
         BindLiteralsNode,
         BindStreamNode,
         BindValueNode,

@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.plan.BindActivityNode;
 import io.kiloshard.sql.plan.BindLiteralsNode;
 import io.kiloshard.sql.plan.BindStreamNode;
 import io.kiloshard.sql.plan.BindValueNode;
@@ -19,6 +20,7 @@ import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.ResolveTimesNode;
 import io.kiloshard.sql.plan.SelectParametersNode;
 import io.kiloshard.sql.plan.SumShardsNode;
+import io.kiloshard.sql.rewrite.ActivityRelations;
 import io.kiloshard.sql.rewrite.AmbiguousViewRows;
 import io.kiloshard.sql.rewrite.DeclaredChecks;
 import io.kiloshard.sql.rewrite.InternalObjects;
@@ -67,6 +69,7 @@ public final class StatementPlanner {
           this::matchParenthesizedWrites,
           statement -> matchTemplate(statement, statement.findSharedTemplate()),
           this::matchViews,
+          this::matchActivity,
           this::matchSystemRelations,
           this::matchSystemFunctions,
           statement -> matchTemplate(statement, statement.extractTemplate()),
@@ -234,6 +237,27 @@ public final class StatementPlanner {
             !statement.getAnalysis().lockingBlocks().isEmpty()
                 || ViewExpander.writesView(statement.getAnalysis()),
             plan.root()));
+  }
+
+  private @Nullable Supplier<Plan> matchActivity(ParsedStatement statement) {
+    ActivityRelations.Rewrite rewrite =
+        statement.needsLiterals()
+            ? ActivityRelations.rewriteStatement(
+                statement.getAnalysis(), statement.getNextParameterNumber())
+            : null;
+    if (rewrite == null) {
+      return null;
+    }
+    return () -> {
+      try {
+        Plan plan = planStatement(rewrite.sql(), statement.getDeclaredTypes());
+        return plan.bindLastParameter(
+            new BindActivityNode(rewrite.sections(), rewrite.runsOnAnyShard(), plan.root()));
+      } catch (SqlException error) {
+        // A shard cannot describe the original text, whose views lack the added columns.
+        throw error.getFields().containsKey('P') ? error.withoutPosition() : error;
+      }
+    };
   }
 
   private @Nullable Supplier<Plan> matchSystemRelations(ParsedStatement statement) {

@@ -101,7 +101,9 @@ public final class ActivityRelations {
       return null;
     }
     Set<ActivitySection> needed =
-        name.value().equals("pg_backend_pid") ? Set.of() : ActivityNames.FUNCTIONS.get(name.value());
+        name.value().equals("pg_backend_pid")
+            ? Set.of()
+            : ActivityNames.FUNCTIONS.get(name.value());
     if (needed == null || !name.isIdentifier() || !cursor.acceptTokens("(")) {
       return null;
     }

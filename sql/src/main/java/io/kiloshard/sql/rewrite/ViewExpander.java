@@ -5,6 +5,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.View;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.analysis.ActivityNames;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
@@ -304,8 +305,9 @@ public final class ViewExpander {
   /** Throws 0A000 for a view that no statement could read. */
   public static void checkSupported(View view, Catalog catalog) {
     try {
-      Analysis.analyzeStatement(
-          view.query(), Parser.parseStatement(view.query()), catalog, List.of());
+      ActivityNames.checkUnused(
+          Analysis.analyzeStatement(
+              view.query(), Parser.parseStatement(view.query()), catalog, List.of()));
     } catch (SqlException error) {
       throw SqlException.unsupported(
           "the query of view " + view.name() + " is not supported: " + error.getMessage(),

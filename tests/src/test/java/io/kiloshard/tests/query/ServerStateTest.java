@@ -31,15 +31,13 @@ class ServerStateTest {
   @ValueSource(
       strings = {
         "TABLE pg_stats",
-        "SELECT count(*) FROM pg_catalog.pg_locks",
-        "TABLE pg_stat_activity",
-        "TABLE pg_stat_database",
+        "TABLE pg_stat_progress_vacuum",
         "TABLE pg_stat_xact_user_tables",
         "TABLE pg_prepared_statements",
         "TABLE pg_prepared_xacts",
         "TABLE pg_cursors",
         "SELECT * FROM pg_lock_status()",
-        "SELECT pg_blocking_pids(1)",
+        "SELECT pg_safe_snapshot_blocking_pids(1)",
         "SELECT txid_current_if_assigned()",
         "SELECT pg_stat_get_live_tuples(1259)",
         "SELECT * FROM pg_logical_slot_get_changes('slot', NULL, NULL)",
