@@ -73,7 +73,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
             FROM (SELECT fields ->> 'datname' AS name, key,
                          coalesce(to_jsonb(sum(CASE jsonb_typeof(value) WHEN 'number' THEN value::numeric END)),
                                   to_jsonb(max(value #>> '{}'))) AS total
-                    FROM jsonb_array_elements(activity -> 'counters') fields, jsonb_each(fields)
+                    FROM jsonb_array_elements(activity -> 'counters') counters(fields), jsonb_each(fields)
                    WHERE fields ->> 'view' = pg_typeof(template)::text
                    GROUP BY 1, 2) totals
             LEFT JOIN pg_database d ON datname = name

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.activity;
 
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.agent.pacing.ShardMetrics;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -20,7 +21,8 @@ public final class HealthMetrics {
       SELECT * FROM (SELECT count(*) FILTER (WHERE state = 'streaming'),
                             coalesce(max(pg_current_wal_flush_lsn() - replay_lsn), 0),
                             coalesce(extract(epoch FROM max(replay_lag)), 0)
-                       FROM pg_stat_replication WHERE application_name = ANY (?)) standbys,
+                       FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid
+                      WHERE slot_name = ANY (?)) standbys,
                     (SELECT count(*) FILTER (WHERE prepared < now() - interval '3 seconds'),
                             coalesce(extract(epoch FROM now() - min(prepared)), 0)
                        FROM pg_prepared_xacts WHERE database = current_database()) transactions""";
@@ -62,14 +64,14 @@ public final class HealthMetrics {
             .getRoutingTable()
             .findShard(runtime.getShardId())
             .orElse(runtime.getInfo());
-    Object[] nodeNames = shard.nodes().stream().map(ShardNode::name).toArray();
+    Object[] slotNames = shard.nodes().stream().map(node -> Replication.getSlotName(node.name())).toArray();
     try (var query = connection.prepareStatement(QUERY)) {
-      query.setArray(1, connection.createArrayOf("text", nodeNames));
+      query.setArray(1, connection.createArrayOf("text", slotNames));
       try (var row = query.executeQuery()) {
         row.next();
         long lagBytes = Math.max(0, row.getLong(2));
         return new Sample(
-            Math.max(0, nodeNames.length - 1 - row.getInt(1)),
+            Math.max(0, slotNames.length - 1 - row.getInt(1)),
             lagBytes,
             // PostgreSQL keeps the last lag for a while after a standby has caught up.
             lagBytes == 0 ? 0 : row.getDouble(3),
