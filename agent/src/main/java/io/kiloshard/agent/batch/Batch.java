@@ -6,6 +6,7 @@ import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.cache.ReplyFence;
+import io.kiloshard.agent.cache.WrittenKeys;
 import io.kiloshard.agent.commit.CommitPipeline.OpenTransaction;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.WriteSet;
@@ -127,15 +128,17 @@ final class Batch {
       ShardResources shard, Backend backend, BucketSet writtenBuckets) {
     long nowNanos = Environment.getNanos();
     finishReads(shard.metrics(), nowNanos);
-    fencedCommit = shard.writes().beginBatch(writtenBuckets);
+    var keys = new WrittenKeys();
     setWritesMayBeVisible(true);
     TableSet tables = TableSet.EMPTY;
     BucketSet buckets = writtenBuckets;
     for (PendingStatement write : statements.subList(readCount, statements.size())) {
       write.beginWait(WaitReason.COMMIT, nowNanos);
+      keys.addKey(write.request.buckets(), write.request.call().keyHash());
       tables = tables.union(write.profile.writtenTables);
       buckets = write.request.buckets().isEmpty() ? BucketSet.ALL : buckets;
     }
+    fencedCommit = shard.writes().beginBatch(keys);
     var writes = new WriteSet();
     writes.addRows(new Footprint(tables, buckets, ShardCall.ANY_KEY));
     return shard
