@@ -1,12 +1,11 @@
 package io.kiloshard.agent.activity;
 
-import io.kiloshard.core.replication.Replication;
 import io.kiloshard.agent.pacing.ShardMetrics;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.ShardInfo;
-import io.kiloshard.core.routing.ShardNode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -64,7 +63,8 @@ public final class HealthMetrics {
             .getRoutingTable()
             .findShard(runtime.getShardId())
             .orElse(runtime.getInfo());
-    Object[] slotNames = shard.nodes().stream().map(node -> Replication.getSlotName(node.name())).toArray();
+    Object[] slotNames =
+        shard.nodes().stream().map(node -> Replication.getSlotName(node.name())).toArray();
     try (var query = connection.prepareStatement(QUERY)) {
       query.setArray(1, connection.createArrayOf("text", slotNames));
       try (var row = query.executeQuery()) {

@@ -311,7 +311,8 @@ class ClusterActivityTest {
     String definition =
         "CREATE FUNCTION count_locks() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM pg_locks'";
     String sqlState = tryExecuteSql(operator, definition);
-    assertThat(sqlState.equals("success") ? tryExecuteSql(operator, "SELECT count_locks()") : sqlState)
+    assertThat(
+            sqlState.equals("success") ? tryExecuteSql(operator, "SELECT count_locks()") : sqlState)
         .isEqualTo("0A000");
   }
 
