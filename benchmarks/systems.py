@@ -144,15 +144,16 @@ def compute_postgres_settings(server_count):
 
 @contextlib.contextmanager
 def start_postgresql(directory, options, server_count=1, extra_settings=None):
-    """Starts `server_count` independent servers on the ports after options.port."""
-    password = secrets.token_hex(16)
-    (directory / "password").write_text(password)
-    if POSTGRES_USER:
-        shutil.chown(directory, POSTGRES_USER)
+    """Starts `server_count` independent servers on the ports after options.port. They keep earlier data."""
     as_postgres = {"user": POSTGRES_USER, "cwd": directory}
-    run_command(find_postgres_program("initdb"), "template", "--username=bench", "--no-sync",
-                "--pwfile=password", "--auth=scram-sha-256", "--locale=C", "--encoding=UTF8",
-                **as_postgres)
+    if not (directory / "template").exists():
+        (directory / "password").write_text(secrets.token_hex(16))
+        if POSTGRES_USER:
+            shutil.chown(directory, POSTGRES_USER)
+        run_command(find_postgres_program("initdb"), "template", "--username=bench", "--no-sync",
+                    "--pwfile=password", "--auth=scram-sha-256", "--locale=C", "--encoding=UTF8",
+                    **as_postgres)
+    password = (directory / "password").read_text()
     settings = compute_postgres_settings(server_count) | (extra_settings or {})
     command = [find_postgres_program("postgres")]
     command += [f"--{name}={value}" for name, value in settings.items()]
@@ -161,7 +162,8 @@ def start_postgresql(directory, options, server_count=1, extra_settings=None):
         for index in range(server_count):
             name, port = f"shard-{index}", options.port + 1 + index
             log_file = directory / f"{name}.log"
-            run_command("cp", "-a", "template", name, **as_postgres)
+            if not (directory / name).exists():
+                run_command("cp", "-a", "template", name, **as_postgres)
             server = stack.enter_context(start_process(
                 [*command, "-D", name, f"--port={port}"], log_file, signal.SIGQUIT,
                 user=POSTGRES_USER))
