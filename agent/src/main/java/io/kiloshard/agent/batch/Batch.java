@@ -69,11 +69,11 @@ final class Batch {
   private long commitTimestamp;
   private long commitCounter;
 
-  Batch(List<PendingStatement> reads, List<PendingStatement> writes) {
+  Batch(List<PendingStatement> reads, List<PendingStatement> writes, boolean combinesReads) {
     for (PendingStatement read : reads) {
       read.beginWait(WaitReason.POSTGRESQL, startNanos);
     }
-    groups = ReadGroup.extractGroups(reads);
+    groups = combinesReads ? ReadGroup.extractGroups(reads) : List.of();
     readCount = reads.size();
     statements = reads;
     var guardedWrites = new ArrayList<PendingStatement>(0);

@@ -25,10 +25,12 @@ public final class BatchQueues {
   private final ShardResources shard;
   private final Consumer<PendingStatement> isolatedRunner;
   private final boolean mixesReadsAndWrites;
+  private final RecentReads recentReads = new RecentReads();
   private final Map<SessionSettings, StatementBatcher> readBatchers = new HashMap<>();
+  private final Map<SessionSettings, StatementBatcher> diskReadBatchers = new HashMap<>();
   private final Map<SessionSettings, StatementBatcher> writeBatchers = new HashMap<>();
 
-  /** The values of {@code readBatchers} and {@code writeBatchers}. */
+  /** The values of the three maps. */
   private final List<StatementBatcher> allBatchers = new ArrayList<>();
 
   public BatchQueues(ShardResources shard, Consumer<PendingStatement> isolatedRunner) {
@@ -59,13 +61,18 @@ public final class BatchQueues {
     allBatchers.forEach(StatementBatcher::removeFinished);
     allBatchers.removeIf(StatementBatcher::isIdle);
     readBatchers.values().removeIf(StatementBatcher::isIdle);
+    diskReadBatchers.values().removeIf(StatementBatcher::isIdle);
     writeBatchers.values().removeIf(StatementBatcher::isIdle);
   }
 
   private StatementBatcher selectBatcher(PendingStatement statement) {
     SessionSettings settings = statement.request.settings();
     if (statement.mayWrite()) {
-      return getBatcher(writeBatchers, settings);
+      return getBatcher(Lane.WRITES, settings);
+    }
+    if (shard.sizer().isDiskBound()) {
+      boolean isCached = recentReads.containsRead(statement.request.call());
+      return getBatcher(isCached ? Lane.CACHED_READS : Lane.DISK_READS, settings);
     }
     long intervalNanos = shard.pacer().getIntervalNanos();
     StatementBatcher writeBatcher =
@@ -76,14 +83,19 @@ public final class BatchQueues {
             && writeBatcher.isFasterThan(
                 Math.max(MIXED_BATCH_LIMIT_NANOS, 2 * intervalNanos), statement.receivedNanos)
         ? writeBatcher
-        : getBatcher(readBatchers, settings);
+        : getBatcher(Lane.CACHED_READS, settings);
   }
 
-  private StatementBatcher getBatcher(
-      Map<SessionSettings, StatementBatcher> batchers, SessionSettings settings) {
+  private StatementBatcher getBatcher(Lane lane, SessionSettings settings) {
+    Map<SessionSettings, StatementBatcher> batchers =
+        switch (lane) {
+          case CACHED_READS -> readBatchers;
+          case DISK_READS -> diskReadBatchers;
+          case WRITES -> writeBatchers;
+        };
     StatementBatcher batcher = batchers.get(settings);
     if (batcher == null) {
-      batcher = new StatementBatcher(shard, settings, isolatedRunner);
+      batcher = new StatementBatcher(shard, lane, recentReads, settings, isolatedRunner);
       batchers.put(settings, batcher);
       allBatchers.add(batcher);
     }

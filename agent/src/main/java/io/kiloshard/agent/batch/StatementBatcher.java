@@ -53,6 +53,9 @@ final class StatementBatcher {
   /** How long running batches may delay the queue before it gets another backend. */
   private static final long SPILL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** The same for cached reads on a disk-bound shard, one of which may need the disk after all. */
+  private static final long CACHED_SPILL_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Deadlines are rounded up to this, so that one wake-up of the loop serves several shards. */
@@ -62,6 +65,8 @@ final class StatementBatcher {
   private static final Interner<SessionSettings> SETTINGS_INTERNER = Interner.newWeakInterner();
 
   private final ShardResources shard;
+  private final Lane lane;
+  private final RecentReads recentReads;
   private final SessionSettings settings;
   private final Consumer<PendingStatement> isolatedRunner;
   private final Deque<PendingStatement> queue = new ArrayDeque<>();
@@ -83,8 +88,14 @@ final class StatementBatcher {
   private long timerDeadlineNanos;
 
   StatementBatcher(
-      ShardResources shard, SessionSettings settings, Consumer<PendingStatement> isolatedRunner) {
+      ShardResources shard,
+      Lane lane,
+      RecentReads recentReads,
+      SessionSettings settings,
+      Consumer<PendingStatement> isolatedRunner) {
     this.shard = shard;
+    this.lane = lane;
+    this.recentReads = recentReads;
     boolean cachedPageCosts =
         shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_CACHED_PAGE_COSTS);
     this.settings =
@@ -137,10 +148,15 @@ final class StatementBatcher {
   }
 
   private void scheduleDispatch(long nowNanos) {
-    if (dispatchPending || queue.isEmpty() || runningCount >= shard.sizer().getConcurrency()) {
+    boolean isDiskBound = shard.sizer().isDiskBound();
+    int concurrency = isDiskBound ? lane.diskBoundConcurrency : shard.sizer().getConcurrency();
+    if (dispatchPending || queue.isEmpty() || runningCount >= concurrency) {
       return;
     }
-    long deadlineNanos = findDueNanos() + runningCount * SPILL_DELAY_NANOS;
+    long deadlineNanos =
+        isDiskBound
+            ? lastSendNanos + (lane == Lane.CACHED_READS ? runningCount * CACHED_SPILL_DELAY_NANOS : 0)
+            : findDueNanos() + runningCount * SPILL_DELAY_NANOS;
     if (deadlineNanos == lastSendNanos
         || queue.size() >= nextBatchLimit
         || deadlineNanos - nowNanos <= 0) {
@@ -280,7 +296,12 @@ final class StatementBatcher {
     var reads = new ArrayList<PendingStatement>();
     var writes = new ArrayList<PendingStatement>();
     var blocked = new ArrayList<PendingStatement>();
-    while (reads.size() + writes.size() < nextBatchLimit
+    boolean isDiskBound = shard.sizer().isDiskBound();
+    int sizeLimit =
+        isDiskBound
+            ? Math.min(nextBatchLimit, lane.computeDiskBoundSize(queue.size()))
+            : nextBatchLimit;
+    while (reads.size() + writes.size() < sizeLimit
         && blocked.size() < 4 * BatchSizer.MAX_BATCH_SIZE
         && !queue.isEmpty()) {
       PendingStatement statement = queue.remove();
@@ -301,6 +322,10 @@ final class StatementBatcher {
     }
     blocked.reversed().forEach(queue::addFirst);
     nextBatchLimit = shard.sizer().getBatchSize();
-    return new Batch(reads, writes);
+    if (isDiskBound) {
+      reads.forEach(read -> recentReads.recordRead(read.request.call()));
+    }
+    // Combined reads from disk would share one statement timeout.
+    return new Batch(reads, writes, /* combinesReads= */ lane != Lane.DISK_READS);
   }
 }

@@ -37,12 +37,14 @@ final class GroupMerge {
   private final List<ShardGroup.Assignment> assignments;
   private final int minRowCount;
   private final int maxRowCount;
+  private final boolean isDiskBound;
   private final int[] limits;
   private final RowBatch[] batches;
   private SortedRows known = SortedRows.createEmpty();
 
   /**
    * Shards are read again until {@code minRowCount} rows are certain. More are kept if they are.
+   * With {@code isDiskBound}, a further round costs less than the rows that would make it unlikely.
    */
   GroupMerge(
       ShardReader reader,
@@ -50,7 +52,9 @@ final class GroupMerge {
       RowComparator comparator,
       ShardGroup group,
       int minRowCount,
-      int maxRowCount) {
+      int maxRowCount,
+      boolean isDiskBound) {
+    this.isDiskBound = isDiskBound;
     this.reader = reader;
     this.hasBucketColumn = hasBucketColumn;
     this.comparator = comparator;
@@ -59,10 +63,11 @@ final class GroupMerge {
     assignments = group.getAssignments();
     int shardCount = assignments.size();
     limits = new int[shardCount];
-    Arrays.fill(
-        limits,
-        (int)
-            FetchSizes.roundLimit(FetchSizes.estimateFetchCount(maxRowCount, 1.0 / shardCount, 1)));
+    int fetchCount =
+        isDiskBound
+            ? FetchSizes.estimateMinimalFetchCount(maxRowCount, shardCount)
+            : FetchSizes.estimateFetchCount(maxRowCount, 1.0 / shardCount, 1);
+    Arrays.fill(limits, (int) FetchSizes.roundLimit(fetchCount));
     batches = new RowBatch[shardCount];
     Arrays.fill(batches, RowBatch.EMPTY);
   }
@@ -142,15 +147,16 @@ final class GroupMerge {
       buckets[rowCount++] = (short) (hasBucketColumn ? row.getLastInt() : 0);
       if (!heap.removeRow() && batches[shardIndex].rowCount() == limits[shardIndex]) {
         return rowCount < minRowCount
-            ? refillShard(shardIndex)
+            ? refillShard(shardIndex, minRowCount - rowCount)
             : completedFuture(new SortedRows(rows, buckets, rowCount, false));
       }
     }
   }
 
-  private CompletableFuture<SortedRows> refillShard(int shardIndex) {
-    limits[shardIndex] =
-        (int) FetchSizes.roundLimit(Math.min(limits[shardIndex] * REFILL_FACTOR, maxRowCount));
+  private CompletableFuture<SortedRows> refillShard(int shardIndex, int missingCount) {
+    int limit = limits[shardIndex];
+    int fetchCount = isDiskBound ? limit + Math.min(limit, missingCount) : limit * REFILL_FACTOR;
+    limits[shardIndex] = (int) FetchSizes.roundLimit(Math.min(fetchCount, maxRowCount));
     return readShard(shardIndex).thenCompose(_ -> mergeRows());
   }
 }

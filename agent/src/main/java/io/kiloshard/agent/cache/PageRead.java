@@ -376,6 +376,7 @@ final class PageRead {
   /** Replaces all rows of a listing, for a page that ends at {@code end}. */
   private CompletableFuture<SortedRows> readAllShards(Listing listing, int end) {
     int neededCount =
+        source.isDiskBound() ? Math.min(end + 1, MAX_READ_ROW_COUNT) :
         listing.getSnapshot() == null && !plan.hasRepeatedArguments()
             ? Math.min(end, MAX_READ_ROW_COUNT)
             : Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);

@@ -56,6 +56,11 @@ public interface PageSource {
     return read.get();
   }
 
+  /** Tests whether a row that no page needs is likely to cost a read from disk. */
+  default boolean isDiskBound() {
+    return false;
+  }
+
   default ListingPolicy getListingPolicy() {
     return ListingPolicy.LOCAL;
   }

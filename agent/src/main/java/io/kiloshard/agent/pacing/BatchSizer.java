@@ -1,29 +1,43 @@
 package io.kiloshard.agent.pacing;
 
+import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
-import io.kiloshard.core.postgres.Queries;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A backend waits for one disk read at a time, so a shard whose data exceeds memory needs small
- * batches on many backends. The input is PostgreSQL's block read time, not the batch duration: that
- * also rises when the CPU is saturated, where large batches are best. See
- * journal/disk-bound-batches.md.
+ * Measures how long a shard's statements wait for the disk. A backend waits for one read at a time,
+ * so batches shrink as that time rises, until the shard counts as disk-bound. The input is
+ * PostgreSQL's block read time, not the batch duration: that also rises when the CPU is saturated,
+ * where large batches are best. See journal/disk-bound-batches.md.
  */
 public final class BatchSizer {
   public static final int MAX_BATCH_SIZE = 64;
 
-  private static final int MIN_BATCH_SIZE = 2;
-  private static final double READ_MILLIS_PER_BATCH = 1;
+  /** A shard whose batches would be smaller is disk-bound, until they would be twice as large. */
+  private static final int MIN_BATCH_SIZE = 8;
+
+  private static final double DISK_MILLIS_PER_BATCH = 1;
+
+  /** PostgreSQL also counts the blocks that it copies from the operating system's cache. */
+  private static final double COPY_MILLIS_PER_BLOCK = 0.01;
+
   private static final int CACHED_CONCURRENCY = 6;
-  private static final int DISK_BOUND_CONCURRENCY = 12;
+  private static final int SMALL_BATCH_CONCURRENCY = 12;
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
 
+  /** PostgreSQL's cumulative statistics of the shard's database. */
+  record BlockReads(long blockCount, double readMillis) {}
+
   private volatile int batchSize = MAX_BATCH_SIZE;
-  private double previousReadMillis = Double.POSITIVE_INFINITY;
+  private volatile boolean isDiskBound;
+  private @Nullable BlockReads previousReads;
   private long previousStatementCount;
 
   /** Samples the shard until {@code runtime} closes, skipping intervals without statements. */
@@ -33,36 +47,60 @@ public final class BatchSizer {
         () -> {
           long statementCount = metrics.getStatementCount();
           if (statementCount > sizer.previousStatementCount) {
-            sizer.recordSample(runtime.withConnection(BatchSizer::queryReadMillis), statementCount);
+            sizer.recordSample(runtime.withConnection(BatchSizer::queryBlockReads), statementCount);
           }
         };
     runtime.startThread("batch-sizer", new PeriodicTask(SAMPLE_INTERVAL, sampleShard));
+    runtime.putService(BatchSizer.class, sizer);
+    metrics.addGauge("disk.bound", () -> sizer.isDiskBound ? 1 : 0);
     return sizer;
   }
 
+  /** Tests, on any thread, whether most shards of {@code agent} are disk-bound. */
+  public static boolean isHostDiskBound(AgentContext agent) {
+    List<ShardRuntime> shards = agent.listShards();
+    return 2 * shards.stream().filter(shard -> shard.getService(BatchSizer.class).isDiskBound).count()
+        > shards.size();
+  }
+
+  /** Whether a statement's reads from disk cost more than a batch of its own. */
+  public boolean isDiskBound() {
+    return isDiskBound;
+  }
+
+  /** A disk-bound shard has the maximum, because its queues size their batches by their length. */
   public int getBatchSize() {
     return batchSize;
   }
 
-  /** Returns how many batches of one queue may run at once. */
+  /** Returns how many batches of one queue may run at once, unless the shard is disk-bound. */
   public int getConcurrency() {
-    return batchSize == MAX_BATCH_SIZE ? CACHED_CONCURRENCY : DISK_BOUND_CONCURRENCY;
+    return batchSize == MAX_BATCH_SIZE ? CACHED_CONCURRENCY : SMALL_BATCH_CONCURRENCY;
   }
 
-  /** Both arguments are cumulative. A {@code readMillis} that was reset counts as no read time. */
-  void recordSample(double readMillis, long statementCount) {
-    double millisPerStatement =
-        Math.max(0, readMillis - previousReadMillis) / (statementCount - previousStatementCount);
-    batchSize =
-        (int)
-            Math.clamp(READ_MILLIS_PER_BATCH / millisPerStatement, MIN_BATCH_SIZE, MAX_BATCH_SIZE);
-    previousReadMillis = readMillis;
+  /** Both arguments are cumulative. Statistics that were reset count as no reads. */
+  void recordSample(BlockReads reads, long statementCount) {
+    double diskMillis =
+        previousReads == null || reads.blockCount() < previousReads.blockCount()
+            ? 0
+            : reads.readMillis()
+                - previousReads.readMillis()
+                - (reads.blockCount() - previousReads.blockCount()) * COPY_MILLIS_PER_BLOCK;
+    double size =
+        DISK_MILLIS_PER_BATCH * (statementCount - previousStatementCount) / Math.max(0, diskMillis);
+    isDiskBound = size < (isDiskBound ? 2 * MIN_BATCH_SIZE : MIN_BATCH_SIZE);
+    batchSize = isDiskBound ? MAX_BATCH_SIZE : (int) Math.min(size, MAX_BATCH_SIZE);
+    previousReads = reads;
     previousStatementCount = statementCount;
   }
 
-  private static double queryReadMillis(Connection connection) throws SQLException {
+  private static BlockReads queryBlockReads(Connection connection) throws SQLException {
     String sql =
-        "SELECT pg_stat_get_db_blk_read_time(oid) FROM pg_database WHERE datname = current_database()";
-    return Queries.queryColumn(connection, Double.class, sql).getFirst();
+        "SELECT blks_read, blk_read_time FROM pg_stat_database WHERE datname = current_database()";
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery(sql)) {
+      row.next();
+      return new BlockReads(row.getLong(1), row.getDouble(2));
+    }
   }
 }

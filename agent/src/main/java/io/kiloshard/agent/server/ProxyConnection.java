@@ -8,6 +8,7 @@ import io.kiloshard.agent.cache.SubscriberConnection;
 import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.pacing.BatchSizer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -274,6 +275,11 @@ final class ProxyConnection implements RpcHandler, PageSource {
     } else {
       sendUnderLease(executor, replySink, request, reply);
     }
+  }
+
+  @Override
+  public boolean isDiskBound() {
+    return BatchSizer.isHostDiskBound(agent);
   }
 
   @Override

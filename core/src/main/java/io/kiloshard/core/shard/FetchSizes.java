@@ -19,6 +19,17 @@ public final class FetchSizes {
     return Math.min((int) Math.ceil(bound) + 1, totalCount);
   }
 
+  /**
+   * Returns a smaller first fetch from each of {@code sourceCount} equal sources, after which about
+   * one of them needs a second.
+   */
+  public static int estimateMinimalFetchCount(int totalCount, int sourceCount) {
+    double mean = (double) totalCount / sourceCount;
+    // Approximates the normal quantile that one source exceeds.
+    double deviations = Math.max(0, Math.sqrt(2 * Math.log(sourceCount)) - 0.9);
+    return Math.min((int) (mean + deviations * Math.sqrt(mean)) + 1, totalCount);
+  }
+
   /** Rounds up to two significant bits, so that a backend prepares few variants of a query. */
   public static long roundLimit(long rowCount) {
     long step = Math.max(Long.highestOneBit(rowCount) / 2, 1);
