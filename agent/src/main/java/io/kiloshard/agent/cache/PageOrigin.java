@@ -8,5 +8,8 @@ import java.util.function.Consumer;
 interface PageOrigin {
   boolean ownsShard(int shardId);
 
+  /** See {@link PageSource#isDiskBound}. The shards of this agent stand for all. */
+  boolean isDiskBound();
+
   void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink);
 }

@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 final class PagePlan {
   private record Variant(ShardStatement statement, int limit) {}
 
+  /** A listing holds this multiple of the rows that a page needs, for the pages that follow. */
+  static final int READ_AHEAD_FACTOR = 3;
+
   /** Read-ahead needs one request that finds its listing for this many new listings. */
   private static final int CREDIT_PER_HIT = 3;
 
@@ -52,9 +55,16 @@ final class PagePlan {
             MAX_READ_AHEAD_CREDIT);
   }
 
-  /** Tests whether the query's arguments repeat, so that further rows of a new listing get read. */
-  boolean hasRepeatedArguments() {
-    return readAheadCredit > 0;
+  /** Returns how many rows a listing reads from all shards for a page that ends at {@code end}. */
+  int computeRowCount(int end, boolean isNewListing, ListingPolicy policy, boolean isDiskBound) {
+    // One more row shows that the next page's cursor is within the listing.
+    long rowCount =
+        isDiskBound
+            ? end + 1L
+            : isNewListing && readAheadCredit <= 0
+                ? end
+                : Math.max((long) end * READ_AHEAD_FACTOR, policy.minRowCount());
+    return (int) Math.min(rowCount, ListingPolicy.MAX_READ_ROW_COUNT);
   }
 
   ShardStatement limitStatement(ShardStatement statement, int limit) {

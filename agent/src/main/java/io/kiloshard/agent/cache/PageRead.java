@@ -31,9 +31,6 @@ final class PageRead {
   /** The same for one shard, whose rows must fit in one reply. */
   private static final int MAX_REFRESHED_SHARD_BYTES = 256 << 10;
 
-  /** A listing holds this multiple of the rows that a page needs, for the pages that follow. */
-  private static final int READ_AHEAD_FACTOR = 3;
-
   /** The second refresh that a request waits for has started after its arrival, but it may fail. */
   private static final int MAX_REFRESH_WAIT_COUNT = 4;
 
@@ -353,7 +350,7 @@ final class PageRead {
     SortedRows rows = snapshot.rows();
     // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
     int neededCount =
-        Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, policy.maxRowCount());
+        Math.min(start + request.rowCount() * PagePlan.READ_AHEAD_FACTOR, policy.maxRowCount());
     listing.maxRowCount =
         Math.max(Math.max(neededCount, listing.maxRowCount - 1), policy.minRowCount());
     int keptCount =
@@ -376,10 +373,7 @@ final class PageRead {
   /** Replaces all rows of a listing, for a page that ends at {@code end}. */
   private CompletableFuture<SortedRows> readAllShards(Listing listing, int end) {
     int neededCount =
-        source.isDiskBound() ? Math.min(end + 1, MAX_READ_ROW_COUNT) :
-        listing.getSnapshot() == null && !plan.hasRepeatedArguments()
-            ? Math.min(end, MAX_READ_ROW_COUNT)
-            : Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
+        plan.computeRowCount(end, listing.getSnapshot() == null, policy, source.isDiskBound());
     listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
     int readCount =
         Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), computeDeepRowCount(listing));

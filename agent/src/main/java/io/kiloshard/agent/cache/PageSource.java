@@ -51,7 +51,7 @@ public interface PageSource {
     return read.get();
   }
 
-  /** Tests whether a row that no page needs is likely to cost a read from disk. */
+  /** Tests, on any thread, whether a row that no page needs is likely to cost a read from disk. */
   default boolean isDiskBound() {
     return false;
   }

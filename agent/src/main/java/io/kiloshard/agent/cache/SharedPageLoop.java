@@ -30,6 +30,11 @@ public final class SharedPageLoop {
     }
 
     @Override
+    public boolean isDiskBound() {
+      return connection.isDiskBound();
+    }
+
+    @Override
     public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {
       runOnLoop(
           owner.shardLoop,

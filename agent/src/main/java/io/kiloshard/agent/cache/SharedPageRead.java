@@ -249,6 +249,11 @@ final class SharedPageRead implements PageSource {
 
   /** Other agents pace these queries like any read. */
   @Override
+  public boolean isDiskBound() {
+    return origin.isDiskBound();
+  }
+
+  @Override
   public void expediteBatches(int shardId) {}
 
   private HeldLease getLease(int shardId) {

@@ -28,6 +28,9 @@ public final class BatchSizer {
   /** PostgreSQL also counts the blocks that it copies from the operating system's cache. */
   private static final double COPY_MILLIS_PER_BLOCK = 0.01;
 
+  /** Less than this in a sample is a few catalog reads, or a backend that lost its CPU. */
+  private static final double MIN_DISK_MILLIS = 100;
+
   private static final int CACHED_CONCURRENCY = 6;
   private static final int SMALL_BATCH_CONCURRENCY = 12;
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
@@ -39,6 +42,7 @@ public final class BatchSizer {
   private volatile boolean isDiskBound;
   private @Nullable BlockReads previousReads;
   private long previousStatementCount;
+  private boolean hadDiskBoundSample;
 
   /** Samples the shard until {@code runtime} closes, skipping intervals without statements. */
   public static BatchSizer start(ShardRuntime runtime, ShardMetrics metrics) {
@@ -88,8 +92,12 @@ public final class BatchSizer {
                 - (reads.blockCount() - previousReads.blockCount()) * COPY_MILLIS_PER_BLOCK;
     double size =
         DISK_MILLIS_PER_BATCH * (statementCount - previousStatementCount) / Math.max(0, diskMillis);
-    isDiskBound = size < (isDiskBound ? 2 * MIN_BATCH_SIZE : MIN_BATCH_SIZE);
-    batchSize = isDiskBound ? MAX_BATCH_SIZE : (int) Math.min(size, MAX_BATCH_SIZE);
+    boolean isDiskBoundSample =
+        diskMillis >= MIN_DISK_MILLIS && size < (isDiskBound ? 2 * MIN_BATCH_SIZE : MIN_BATCH_SIZE);
+    // A long statement reports all its reads when it ends, so one sample proves nothing.
+    isDiskBound = isDiskBoundSample && hadDiskBoundSample;
+    hadDiskBoundSample = isDiskBoundSample;
+    batchSize = isDiskBound ? MAX_BATCH_SIZE : (int) Math.clamp(size, MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     previousReads = reads;
     previousStatementCount = statementCount;
   }

@@ -68,7 +68,7 @@ class MixedBatchTest extends AgentFixture {
         () -> {
           var batcher =
               new StatementBatcher(
-                  shard,
+                  shard, Lane.WRITES, new RecentReads(),
                   proxy.settings,
                   statement -> statement.completeWithError(new SqlException(RUNS_ALONE, "alone")));
           for (ShardCall call : calls) {

@@ -63,6 +63,7 @@ class PageSimulation implements PageSource {
   static final long NO_CURSOR = -1;
 
   final Random random;
+  boolean isDiskBound;
   final EmbeddedChannel channel = new EmbeddedChannel();
   final List<ChangePublisher> publishers;
   final List<ShardPublisher> shardPublishers = new ArrayList<>();
@@ -456,6 +457,11 @@ class PageSimulation implements PageSource {
   public boolean canServeReads(
       int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
     return servesReads && moves.admitsRequest(shardId, buckets, false);
+  }
+
+  @Override
+  public boolean isDiskBound() {
+    return isDiskBound;
   }
 
   @Override

@@ -2,27 +2,59 @@ package io.kiloshard.agent.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.agent.pacing.BatchSizer.BlockReads;
 import org.junit.jupiter.api.Test;
 
 class BatchSizerTest {
+  private final BatchSizer sizer = new BatchSizer();
+  private BlockReads reads = new BlockReads(1_000_000, 90_000);
+  private long statementCount;
+
   @Test
   void shrinksBatchesOnlyWhileStatementsWaitForDisk() {
-    var sizer = new BatchSizer();
     int cachedConcurrency = sizer.getConcurrency();
 
-    sizer.recordSample(90_000, 1_000);
+    recordSample(1_000, 0, 0);
     assertThat(sizer.getBatchSize()).as("first sample").isEqualTo(BatchSizer.MAX_BATCH_SIZE);
 
-    sizer.recordSample(90_250, 2_000);
-    assertThat(sizer.getBatchSize()).isEqualTo(4);
+    recordSample(10_000, 10_000, 1_100);
+    assertThat(sizer.getBatchSize()).isEqualTo(10);
     assertThat(sizer.getConcurrency()).isGreaterThan(cachedConcurrency);
 
-    sizer.recordSample(90_255, 3_000);
+    recordSample(10_000, 1_000_000, 5_000);
     assertThat(sizer.getBatchSize())
-        .as("reads from the page cache")
+        .as("a scan of the operating system's cache")
         .isEqualTo(BatchSizer.MAX_BATCH_SIZE);
 
-    sizer.recordSample(0, 4_000);
+    reads = new BlockReads(0, 0);
+    recordSample(1_000, 0, 0);
     assertThat(sizer.getBatchSize()).as("statistics reset").isEqualTo(BatchSizer.MAX_BATCH_SIZE);
+  }
+
+  @Test
+  void isDiskBoundFromTheSecondSampleUntilReadTimeHalves() {
+    recordSample(1_000, 0, 0);
+    recordSample(10_000, 0, 1_500);
+    assertThat(sizer.isDiskBound()).isFalse();
+    recordSample(10_000, 0, 1_500);
+    assertThat(sizer.isDiskBound()).isTrue();
+    recordSample(10_000, 0, 700);
+    assertThat(sizer.isDiskBound()).isTrue();
+    recordSample(10_000, 0, 600);
+    assertThat(sizer.isDiskBound()).isFalse();
+  }
+
+  @Test
+  void fewSlowReadsOfAnIdleShardAreNotDiskBound() {
+    for (int index = 0; index < 4; index++) {
+      recordSample(5, 20, 50);
+      assertThat(sizer.isDiskBound()).isFalse();
+    }
+  }
+
+  private void recordSample(long addedStatementCount, long blockCount, double readMillis) {
+    statementCount += addedStatementCount;
+    reads = new BlockReads(reads.blockCount() + blockCount, reads.readMillis() + readMillis);
+    sizer.recordSample(reads, statementCount);
   }
 }
