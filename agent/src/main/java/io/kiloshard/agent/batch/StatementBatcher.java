@@ -155,7 +155,8 @@ final class StatementBatcher {
     }
     long deadlineNanos =
         isDiskBound
-            ? lastSendNanos + (lane == Lane.CACHED_READS ? runningCount * CACHED_SPILL_DELAY_NANOS : 0)
+            ? lastSendNanos
+                + (lane == Lane.CACHED_READS ? runningCount * CACHED_SPILL_DELAY_NANOS : 0)
             : findDueNanos() + runningCount * SPILL_DELAY_NANOS;
     if (deadlineNanos == lastSendNanos
         || queue.size() >= nextBatchLimit

@@ -89,7 +89,13 @@ final class PageQueries {
   GroupMerge createMerge(
       GroupMerge.ShardReader reader, boolean hasBucketColumn, int minRowCount, int maxRowCount) {
     return new GroupMerge(
-        reader, hasBucketColumn, plan.getComparator(), request.group(), minRowCount, maxRowCount, source.isDiskBound());
+        reader,
+        hasBucketColumn,
+        plan.getComparator(),
+        request.group(),
+        minRowCount,
+        maxRowCount,
+        source.isDiskBound());
   }
 
   GroupMerge.ShardReader createReader(ShardStatement statement, Parameters parameters) {

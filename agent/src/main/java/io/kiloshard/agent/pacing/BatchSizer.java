@@ -63,7 +63,10 @@ public final class BatchSizer {
   /** Tests, on any thread, whether most shards of {@code agent} are disk-bound. */
   public static boolean isHostDiskBound(AgentContext agent) {
     List<ShardRuntime> shards = agent.listShards();
-    return 2 * shards.stream().filter(shard -> shard.getService(BatchSizer.class).isDiskBound).count()
+    return 2
+            * shards.stream()
+                .filter(shard -> shard.getService(BatchSizer.class).isDiskBound)
+                .count()
         > shards.size();
   }
 
@@ -97,7 +100,8 @@ public final class BatchSizer {
     // A long statement reports all its reads when it ends, so one sample proves nothing.
     isDiskBound = isDiskBoundSample && hadDiskBoundSample;
     hadDiskBoundSample = isDiskBoundSample;
-    batchSize = isDiskBound ? MAX_BATCH_SIZE : (int) Math.clamp(size, MIN_BATCH_SIZE, MAX_BATCH_SIZE);
+    batchSize =
+        isDiskBound ? MAX_BATCH_SIZE : (int) Math.clamp(size, MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     previousReads = reads;
     previousStatementCount = statementCount;
   }

@@ -68,7 +68,9 @@ class MixedBatchTest extends AgentFixture {
         () -> {
           var batcher =
               new StatementBatcher(
-                  shard, Lane.WRITES, new RecentReads(),
+                  shard,
+                  Lane.WRITES,
+                  new RecentReads(),
                   proxy.settings,
                   statement -> statement.completeWithError(new SqlException(RUNS_ALONE, "alone")));
           for (ShardCall call : calls) {
