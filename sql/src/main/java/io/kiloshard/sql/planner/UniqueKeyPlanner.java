@@ -9,6 +9,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.plan.ClaimKeysNode;
 import io.kiloshard.sql.plan.KeySql;
 import io.kiloshard.sql.plan.Plan;
@@ -45,6 +46,9 @@ final class UniqueKeyPlanner {
     Table table = requireNonNull(root.findWrittenTable());
     Statement statement = root.getStatement();
     List<GlobalUniqueKey> keys = listAffectedKeys(root);
+    if (!isDelete(statement)) {
+      keys.forEach(key -> key.requireClaims(table.name()));
+    }
     String qualifier = root.getSources().getFirst().getQualifier();
     Description description =
         planner.getContext().describeStatement(parsed.getSql(), parsed.getDeclaredTypes());
@@ -54,9 +58,9 @@ final class UniqueKeyPlanner {
         (recordingSql != null ? recordingSql : parsed.getSql().substring(0, statement.span().end()))
             + (root.getItems().isEmpty() ? " RETURNING " : ", ")
             + KeySql.formatShardKey(table, qualifier)
-            + (statement instanceof Insert
-                ? ", (" + qualifier + ".xmax = 0)::pg_catalog.text, "
-                : ", 'false', ")
+            + ", "
+            + formatIsInserted(table, statement, qualifier)
+            + ", "
             + keys.stream()
                 .map(key -> new KeySql(table, key).formatKeyColumns(qualifier))
                 .collect(joining(", "))
@@ -76,6 +80,20 @@ final class UniqueKeyPlanner {
             write.root());
     return new Plan(
         description, ClaimFirstPlanner.planInsert(planner, parsed.getAnalysis(), general));
+  }
+
+  /** RETURNING cannot read the xmax of a row that an INSERT has routed to a partition. */
+  private static String formatIsInserted(Table table, Statement statement, String qualifier) {
+    if (!(statement instanceof Insert)) {
+      return "'false'";
+    }
+    if (!table.hasTrait(Table.Trait.PARTITIONED)) {
+      return "(" + qualifier + ".xmax = 0)::pg_catalog.text";
+    }
+    return statement.getAssignments().isEmpty()
+        ? "'true'"
+        : "kiloshard.%1$s(%2$s.tableoid, %2$s.ctid)::pg_catalog.text"
+            .formatted(Functions.IS_INSERTED_ROW, qualifier);
   }
 
   /** Tests whether {@code write} can store a global unique key, which needs a claim. */
