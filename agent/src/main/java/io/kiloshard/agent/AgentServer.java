@@ -1,6 +1,8 @@
 package io.kiloshard.agent;
 
 import io.kiloshard.core.cpu.TimeSlice;
+import io.kiloshard.agent.activity.ActivityReporter;
+import io.kiloshard.agent.activity.HealthMetrics;
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -146,6 +148,8 @@ public final class AgentServer implements AutoCloseable {
     closeActions.add(CapacityProbe.install(context)::interrupt);
     closeActions.add(MachineReporter.install(context));
     OldTransactionReporter.install(context);
+    ActivityReporter.install(context);
+    HealthMetrics.install(context);
     ArchiveService.install(context);
     ChangeLogService.install(context);
 

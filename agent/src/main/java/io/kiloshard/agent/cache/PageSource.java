@@ -51,6 +51,11 @@ public interface PageSource {
     return read.get();
   }
 
+  /** Tests, on any thread, whether a row that no page needs is likely to cost a read from disk. */
+  default boolean isDiskBound() {
+    return false;
+  }
+
   default ListingPolicy getListingPolicy() {
     return ListingPolicy.LOCAL;
   }

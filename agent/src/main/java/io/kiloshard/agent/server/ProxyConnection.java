@@ -8,6 +8,7 @@ import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.cache.SubscriberConnection;
 import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.pacing.BatchSizer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -254,6 +255,11 @@ final class ProxyConnection implements RpcHandler, PageSource {
         && execute.transaction() != null
         && executor.acceptsNewWork()
         && executor.getResources().isolation().getCuts().hasCut(execute.transaction().cutId());
+  }
+
+  @Override
+  public boolean isDiskBound() {
+    return BatchSizer.isHostDiskBound(agent);
   }
 
   @Override
