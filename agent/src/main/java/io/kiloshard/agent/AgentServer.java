@@ -1,6 +1,5 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.core.cpu.TimeSlice;
 import io.kiloshard.agent.activity.ActivityReporter;
 import io.kiloshard.agent.activity.HealthMetrics;
 import io.kiloshard.agent.backup.ArchiveService;
@@ -27,6 +26,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.TimeSlice;
 import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;

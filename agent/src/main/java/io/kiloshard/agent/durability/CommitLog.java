@@ -1,12 +1,12 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.core.cpu.TimeSlice;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kiloshard.agent.durability.CommitLogRecord.Entry;
+import io.kiloshard.core.cpu.TimeSlice;
 import io.kiloshard.core.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;

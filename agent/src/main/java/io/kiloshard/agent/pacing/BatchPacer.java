@@ -30,6 +30,7 @@ public final class BatchPacer {
   private static final long STATEMENT_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(60);
 
   private static final int UNPACED_COUNT = 64;
+
   /**
    * With this many connections in one sample, most of the clients' sessions are in the network or
    * on other hosts, so the statements in progress understate them. See journal/many-proxies.md.
@@ -164,7 +165,9 @@ public final class BatchPacer {
     sampleIndex++;
     intervalNanos =
         Math.clamp(
-            (long) Math.min(allowedNanos, fillNanos), 0, (long) (intervalFraction * maxIntervalNanos));
+            (long) Math.min(allowedNanos, fillNanos),
+            0,
+            (long) (intervalFraction * maxIntervalNanos));
     cycleStartNanos = nowNanos - (long) (cyclePhase * intervalNanos);
   }
 

@@ -69,7 +69,12 @@ public final class AgentLoop {
     // The pacer would count the polling as load. The backends of other loops use this loop's CPU.
     boolean isOnlyLoop = AgentLoad.countHostLoops(agent) == 1;
     BusyPoller.install(
-        loop, config, () -> pinner.getCpu() != LoopPinner.NO_CPU && pacer.getIntervalNanos() == 0 && (isOnlyLoop || !pacer.isHostBusy()));
+        loop,
+        config,
+        () ->
+            pinner.getCpu() != LoopPinner.NO_CPU
+                && pacer.getIntervalNanos() == 0
+                && (isOnlyLoop || !pacer.isHostBusy()));
   }
 
   /** Registers the request services of a shard that this loop owns. Blocks the caller. */

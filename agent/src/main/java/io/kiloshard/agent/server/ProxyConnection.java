@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
@@ -8,6 +7,7 @@ import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.cache.SubscriberConnection;
 import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;

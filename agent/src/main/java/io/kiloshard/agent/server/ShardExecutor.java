@@ -95,7 +95,8 @@ public final class ShardExecutor {
               .observeStatement(
                   execute,
                   holdUntilDurable(execute, replySink),
-                  (observed, sink) -> statements.executeStatement(origin, observed, replySink.overlapWith(sink)));
+                  (observed, sink) ->
+                      statements.executeStatement(origin, observed, replySink.overlapWith(sink)));
       case ShardRequest.ReadPage _, ShardRequest.ReadSharedPage _ ->
           throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe -> statements.describeStatement(origin, describe, replySink);
@@ -117,7 +118,9 @@ public final class ShardExecutor {
       case End end ->
           transactions.endTransaction(
               requests.createRequest(
-                  WaitReason.COMMIT, replySink.overlapWith(shard.writes().delayEndReply(end.transactionId(), replySink))),
+                  WaitReason.COMMIT,
+                  replySink.overlapWith(
+                      shard.writes().delayEndReply(end.transactionId(), replySink))),
               end);
       case ShardRequest.Cancel cancel -> {
         var error =

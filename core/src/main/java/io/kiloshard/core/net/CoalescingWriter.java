@@ -1,15 +1,16 @@
 package io.kiloshard.core.net;
 
-import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the messages of one event loop iteration in one buffer and writes it with one system
- * call, after the loop has processed all ready sockets. Confined to that loop, which need not be the channel's.
+ * call, after the loop has processed all ready sockets. Confined to that loop, which need not be
+ * the channel's.
  */
 public final class CoalescingWriter {
   private static final int INITIAL_CAPACITY_BYTES = 4096;

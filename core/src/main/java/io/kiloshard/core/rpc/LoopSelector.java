@@ -1,17 +1,17 @@
 package io.kiloshard.core.rpc;
 
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.EventLoopGroup;
-import java.util.function.BiConsumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.Future;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * crosses threads. A first byte of 128 + N selects loop N modulo the loop count. Neither TLS nor a
  * frame starts with such a byte, and without it the connection stays on loop 0.
  *
- * <p>With socket loops, a TCP connection moves to one of those instead, and only
- * its handler runs on the selected loop.
+ * <p>With socket loops, a TCP connection moves to one of those instead, and only its handler runs
+ * on the selected loop.
  */
 final class LoopSelector extends ChannelInboundHandlerAdapter {
   private static final int MARKER = 0x80;
@@ -31,7 +31,10 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
   private final BiConsumer<Channel, EventLoop> initializer;
   private @Nullable Future<?> timeout;
 
-  LoopSelector(List<EventLoop> loops, @Nullable EventLoopGroup socketLoops, BiConsumer<Channel, EventLoop> initializer) {
+  LoopSelector(
+      List<EventLoop> loops,
+      @Nullable EventLoopGroup socketLoops,
+      BiConsumer<Channel, EventLoop> initializer) {
     this.socketLoops = socketLoops;
     this.loops = loops;
     this.initializer = initializer;
@@ -78,9 +81,7 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
     Channel channel = context.channel();
     EventLoop handlerLoop = loops.get(loopIndex);
     EventLoop socketLoop =
-        socketLoops != null && channel instanceof SocketChannel
-            ? socketLoops.next()
-            : handlerLoop;
+        socketLoops != null && channel instanceof SocketChannel ? socketLoops.next() : handlerLoop;
     channel.pipeline().remove(this);
     Runnable start =
         () -> {

@@ -1,6 +1,5 @@
 package io.kiloshard.core.rpc;
 
-import io.netty.channel.EventLoop;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.CoalescingWriter;
@@ -9,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
@@ -77,7 +77,8 @@ final class RpcChannel extends ByteToMessageDecoder {
   private int ticksSinceWrite;
   private long previousPendingBytes;
 
-  RpcChannel(Channel channel, EventLoop loop, RpcSecurity security, boolean isClient, Listener listener) {
+  RpcChannel(
+      Channel channel, EventLoop loop, RpcSecurity security, boolean isClient, Listener listener) {
     this.channel = channel;
     this.writer = new CoalescingWriter(channel, loop);
     this.handshake = new Handshake(security, isClient);

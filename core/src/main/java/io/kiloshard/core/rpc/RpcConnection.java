@@ -49,7 +49,8 @@ public final class RpcConnection {
       CompletableFuture<RpcConnection> connected) {
     this.loop = socket.eventLoop();
     this.peerName = peerName;
-    this.channel = new RpcChannel(socket, socket.eventLoop(), security, true, new ChannelListener(connected));
+    this.channel =
+        new RpcChannel(socket, socket.eventLoop(), security, true, new ChannelListener(connected));
   }
 
   /** Connects and authenticates, from any thread. Fails with an unsent {@link RpcException}. */

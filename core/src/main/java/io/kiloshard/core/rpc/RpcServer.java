@@ -1,8 +1,5 @@
 package io.kiloshard.core.rpc;
 
-import io.netty.channel.ChannelHandlerContext;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.TlsHandshakes;
@@ -10,6 +7,7 @@ import io.kiloshard.core.net.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -21,7 +19,9 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,7 +129,9 @@ public final class RpcServer implements AutoCloseable {
           .addLast(
               tls.newHandler(socket.alloc(), TlsHandshakes.SHARED.createServerExecutor(socket)));
     }
-    socket.pipeline().addLast(loop, new RpcPeer(socket, loop, security, methods, handlerFactory).getChannel());
+    socket
+        .pipeline()
+        .addLast(loop, new RpcPeer(socket, loop, security, methods, handlerFactory).getChannel());
   }
 
   /**

@@ -79,7 +79,11 @@ final class SimulatedShard implements DiskWitness {
             agentLoop,
             channel ->
                 RpcServer.serveChannel(
-                    channel, agentLoop, security, agent.getControlMethods(), server::createHandler)));
+                    channel,
+                    agentLoop,
+                    security,
+                    agent.getControlMethods(),
+                    server::createHandler)));
     BucketSet buckets = agent.getRoutingTable().getBuckets(info.id());
     agentLoop.execute(() -> runtime.getGate().setState(buckets, buckets, List.of()));
     try {
