@@ -3,11 +3,12 @@ package io.kiloshard.agent.server;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
-import io.kiloshard.agent.cache.SharedPageService;
+import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.cache.SubscriberConnection;
-import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.pacing.BatchPacer;
+import io.kiloshard.agent.pacing.BatchSizer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -57,8 +58,9 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private final OrderedDelays admissions;
   private final EventLoop loop;
   private final PageService pages;
-  private final SharedPageService sharedPages;
+  private final SharedPageLoop sharedPages;
   private final ChangePublisher publisher;
+  private final Runnable senderCounter;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
   private final ShardRequestCodec codec = new ShardRequestCodec();
@@ -68,9 +70,11 @@ final class ProxyConnection implements RpcHandler, PageSource {
       AgentContext agent,
       EventLoop loop,
       PageService pages,
-      SharedPageService sharedPages,
+      SharedPageLoop sharedPages,
       ChangePublisher publisher,
+      BatchPacer pacer,
       RpcPeer peer) {
+    senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;
     this.publisher = publisher;
@@ -107,6 +111,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   }
 
   private void receiveProxyRequest(ShardRequestCodec decoder, int requestId, ByteBuf payload) {
+    senderCounter.run();
     long proxyTime = payload.readLong();
     ShardRequest request = decoder.decodeRequest(payload);
     ReplySink replySink =
@@ -132,7 +137,10 @@ final class ProxyConnection implements RpcHandler, PageSource {
               this, read, reply -> replySink.sendReply(reply, findNewestTimestamp(read.group())));
       case ShardRequest.ReadSharedPage read ->
           sharedPages.readPage(
-              this, read.page(), reply -> replySink.sendReply(reply, clock.getCachedTimestamp()));
+              this,
+              read.page(),
+              (reply, timestamp) ->
+                  replySink.sendReply(reply, Math.max(timestamp, clock.getCachedTimestamp())));
       case ShardRequest.Cancel cancel -> {
         sharedPages.cancelReads(this, queryId -> queryId == cancel.queryId());
         routeRequest(cancel, proxyTime, replySink);
@@ -204,11 +212,6 @@ final class ProxyConnection implements RpcHandler, PageSource {
     return clock.readTime();
   }
 
-  @Override
-  public boolean ownsShard(int shardId) {
-    return findExecutor(shardId) != null && loop.equals(agent.getEventLoop(shardId));
-  }
-
   private boolean ownsShards(ShardGroup group) {
     for (var assignment : group.getAssignments()) {
       if (!loop.equals(agent.getEventLoop(assignment.shardId()))) {
@@ -241,8 +244,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
           reply -> {
             long timestamp =
                 RevealedCommits.findNewestTimestamp(getClock(executor), request, reply);
-            sendOnceRecorded(
-                executor, sent -> replySink.sendReply(sent, timestamp), request, reply);
+            sendUnderLease(executor, sent -> replySink.sendReply(sent, timestamp), request, reply);
           });
     }
   }
@@ -255,25 +257,9 @@ final class ProxyConnection implements RpcHandler, PageSource {
         && executor.getResources().isolation().getCuts().hasCut(execute.transaction().cutId());
   }
 
-  /** Holds the acknowledgement of a commit until the agent's disk is a witness of it. */
-  private void sendOnceRecorded(
-      ShardExecutor executor,
-      Consumer<ShardReply> replySink,
-      ShardRequest request,
-      ShardReply reply) {
-    boolean isPrepare =
-        request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.PREPARE;
-    if (!isPrepare
-        && reply instanceof ShardReply.Completed completed
-        && completed.commitCounter() != 0) {
-      getWaits(executor)
-          .measureWait(
-              WaitReason.COMMIT_RECORD,
-              executor.getRuntime().getService(CommitRecorder.class).recordCommits())
-          .thenRun(() -> sendUnderLease(executor, replySink, request, reply));
-    } else {
-      sendUnderLease(executor, replySink, request, reply);
-    }
+  @Override
+  public boolean isDiskBound() {
+    return BatchSizer.isHostDiskBound(agent);
   }
 
   @Override
