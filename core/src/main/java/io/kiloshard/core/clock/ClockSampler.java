@@ -172,7 +172,7 @@ public final class ClockSampler implements AutoCloseable {
     if (widthNanos >= 0 && !hadClock) {
       LOG.info("The cluster clock is {} µs wide", widthNanos / 1000);
     } else if (widthNanos < 0 && hadClock) {
-      LOG.warn("No cluster clock: too few ID servers answer, or its interval exceeds 10 ms");
+      LOG.warn("No cluster clock: too few ID servers answer, or its interval exceeds 50 ms");
     }
     hadClock = widthNanos >= 0;
   }

@@ -17,8 +17,9 @@ import java.util.stream.Stream;
 public final class ClusterClock {
   /**
    * A wider interval counts as no clock. So every timestamp has passed this long after its issue.
+   * An overloaded virtual machine reaches 10 ms, and without its clock reads would take cuts.
    */
-  public static final long MAX_WIDTH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  public static final long MAX_WIDTH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** The value of a bound while the process has no clock. */
   public static final long UNKNOWN = 0;

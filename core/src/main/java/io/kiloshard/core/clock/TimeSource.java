@@ -21,7 +21,7 @@ final class TimeSource {
   private static final long SETTLING_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   /** A larger lag would take seconds to slew away, and widen the intervals meanwhile. */
-  private static final long MAX_LAG_NANOS = ClusterClock.MAX_WIDTH_NANOS / 2;
+  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final long EPOCH_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 

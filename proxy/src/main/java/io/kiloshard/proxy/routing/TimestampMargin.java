@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.clock.ClusterClock;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +13,8 @@ final class TimestampMargin {
   /** Agents admit a timestamp this far ahead without a delay. */
   private static final long MIN_BUSY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  /** Agents refuse a timestamp that is a whole width ahead of their own clock. */
-  private static final long MAX_NANOS = ClusterClock.MAX_WIDTH_NANOS / 2;
+  /** A larger margin would delay the writes beside a read by more than repeating the read costs. */
+  private static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final int GROWTH_DIVISOR = 2;
   private static final int BUSY_DECAY_DIVISOR = 64;

@@ -111,6 +111,22 @@ class ClockTest {
   }
 
   @Test
+  void anAgentWithSlowSamplesKeepsItsClock() throws Exception {
+    ClockFaults faults = ClockFaults.open(cluster.getConfig(), "agent-0");
+    faults.setSampleDelay(Duration.ofMillis(15));
+    try {
+      waitUntil(
+          "the clock of agent-0 is 15 ms wide",
+          () ->
+              cluster.getStatus().get("clocks").findValues("width_micros").stream()
+                  .anyMatch(width -> width.asLong() >= 15_000));
+      checkOrder(writeAlternately());
+    } finally {
+      faults.setSampleDelay(LEAD);
+    }
+  }
+
+  @Test
   void aFrozenAgentStampsWithItsProxysClock() throws SQLException {
     long firstVersion = lastVersion + 1;
     writeRow(0, ++lastVersion);
