@@ -261,6 +261,10 @@ final class DeadlockDetector {
     return holdersByKey;
   }
 
+  List<TransactionId> fetchLockWaiterIds() {
+    return gatherWaits().stream().filter(wait -> !wait.forBackend()).map(Wait::waiter).toList();
+  }
+
   private List<Wait> gatherWaits() {
     return Agents.collectReplies(agent, LIST_WAITS_METHOD, WaitList.class, GATHER_TIMEOUT).stream()
         .flatMap(reply -> reply.waits().stream())

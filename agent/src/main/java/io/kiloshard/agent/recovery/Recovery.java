@@ -1,6 +1,7 @@
 package io.kiloshard.agent.recovery;
 
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.LockWaiters;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.snapshot.RetentionRelay;
@@ -27,6 +28,7 @@ public final class Recovery implements AutoCloseable {
     var collector = new DecisionCollector(cluster);
     agent.addActivationHook(
         shard -> {
+          shard.putService(LockWaiters.class, detector::fetchLockWaiterIds);
           var resolver =
               new OrphanResolver(
                   shard.getShardId(),

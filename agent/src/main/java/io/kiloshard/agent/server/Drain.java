@@ -1,13 +1,18 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.runtime.LockWaiters;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.transaction.TransactionTable;
 import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.shard.TransactionId;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -90,11 +95,13 @@ public final class Drain {
           executor.snapshots.setDraining(true);
           executor.setMaxStartMillis(startMillis);
         });
+    var blocked = new BlockedTransactions(this::fetchLockWaiterIds, this::selectIdleTransactions);
     while (!tryStartDraining(ignoresSessionLocks)) {
       if (!sleepUnlessExpired(progress)) {
         return false;
       }
-      if (progress.advancesLimit(Environment.getNanos())) {
+      if (blocked.recordPoll(progress.getTransactionCount())
+          || progress.advancesLimit(Environment.getNanos())) {
         long nowMillis = Environment.getEpochMillis();
         updateAll(executor -> executor.setMaxStartMillis(nowMillis));
       }
@@ -105,6 +112,20 @@ public final class Drain {
       }
     }
     return true;
+  }
+
+  private List<TransactionId> fetchLockWaiterIds() {
+    return shards.getFirst().getService(LockWaiters.class).fetchWaiterIds();
+  }
+
+  private List<TransactionId> selectIdleTransactions(List<TransactionId> ids) {
+    Set<TransactionId> idleIds = ConcurrentHashMap.newKeySet();
+    updateAll(
+        executor ->
+            ids.stream()
+                .filter(executor.getRuntime().getService(TransactionTable.class)::isIdle)
+                .forEach(idleIds::add));
+    return List.copyOf(idleIds);
   }
 
   /** Admits all requests again. May be called on the event loop. */

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class DrainProgress {
   /**
-   * An admitted transaction can wait for a refused one on another shard, so the limit advances. The
+   * An admitted transaction can depend on a refused one without being in {@link BlockedTransactions}, so the limit advances. The
    * interval doubles, or transactions that outlast it would overlap forever.
    */
   private static final long LIMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -26,6 +26,7 @@ final class DrainProgress {
   private long nextLimitNanos;
   private long limitIntervalNanos = 2 * LIMIT_INTERVAL_NANOS;
   private boolean hasBacklog;
+  private int lastCount;
   private int maxCount;
   private int minCount;
   private long decreaseNanos;
@@ -36,6 +37,7 @@ final class DrainProgress {
   }
 
   void recordCount(long nowNanos, int transactionCount) {
+    lastCount = transactionCount;
     hasBacklog |= transactionCount >= BACKLOG_TRANSACTION_COUNT;
     // A count that only fluctuates soon sets no new record.
     if (transactionCount > maxCount) {
@@ -46,6 +48,10 @@ final class DrainProgress {
       minCount = transactionCount;
       decreaseNanos = nowNanos;
     }
+  }
+
+  int getTransactionCount() {
+    return lastCount;
   }
 
   boolean isAdvancing(long nowNanos) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
+import io.kiloshard.agent.runtime.LockWaiters;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.ShardReply;
@@ -16,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -47,6 +50,34 @@ class DrainTest extends AgentFixture {
             client.runStep(lock, Step.ROLLBACK);
           }
         });
+  }
+
+  @Test
+  void admitsCrossShardTransactionsWhileAnOpenOneWaitsOnAnotherShard() throws Exception {
+    ShardRuntime runtime = agent.getRuntime();
+    Participation blocked = beginTransaction(1);
+    proxy.runWrite(blocked, "SELECT 1");
+    LockWaiters detector = runtime.getService(LockWaiters.class);
+    runtime.putService(LockWaiters.class, () -> List.of(blocked.id()));
+    var drain = new Drain(List.of(runtime));
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+        TestProxy client = agent.connectProxy()) {
+      client.queryId = QueryIds.createSessionId();
+      Future<Boolean> isIdle = executor.submit(drain::waitUntilIdle);
+      waitUntil("the drain refuses transactions", () -> !tryTransaction(client, beginTransaction(0), "SELECT 1"));
+
+      // The timer alone admits new transactions three times before the timeout.
+      for (int count = 0; count < 8; count++) {
+        Participation later = beginTransaction(1);
+        waitUntil("the drain admits it", () -> tryTransaction(client, later, "SELECT pg_sleep(0.002)") || isIdle.isDone());
+      }
+      proxy.runStep(blocked, Step.ROLLBACK);
+
+      assertThat(isIdle.get()).isTrue();
+    } finally {
+      drain.cancel();
+      runtime.putService(LockWaiters.class, detector);
+    }
   }
 
   @Test
@@ -91,13 +122,20 @@ class DrainTest extends AgentFixture {
         otherShardCount);
   }
 
+  private static boolean tryTransaction(TestProxy client, Participation transaction, String sql) {
+    boolean isAdmitted = !client.runWrite(transaction, sql).equals("UNAVAILABLE");
+    if (isAdmitted) {
+      client.runStep(transaction, Step.ROLLBACK);
+    }
+    return isAdmitted;
+  }
+
   /** Returns false if the shard has refused the transaction. */
   private static boolean runTransaction(TestProxy client, int otherShardCount, String sql) {
     Participation transaction = beginTransaction(otherShardCount);
     // As a proxy does, this repeats a refused request with its original start time.
     for (int count = 0; count < 100; count++) {
-      if (!client.runWrite(transaction, sql).equals("UNAVAILABLE")) {
-        client.runStep(transaction, Step.ROLLBACK);
+      if (tryTransaction(client, transaction, sql)) {
         return true;
       }
       LockSupport.parkNanos(10_000_000);
