@@ -1,45 +1,41 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.shard.TransactionId;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
- * The transactions of a draining shard that wait for a lock on another shard. Its holder and the
- * waiters ahead of them may need the draining shard, and must not be refused meanwhile.
+ * Detects that a transaction of a draining shard waits for a lock on another shard, whose holder the
+ * drain has probably refused. Those queued behind that transaction would be blocked in turn, so the
+ * drain admits cross-shard transactions until all that were open have ended.
  */
 final class BlockedTransactions {
   /** A poll takes a round of the event loop, so a slow machine's backlog does not look stalled. */
   private static final int STALL_POLL_COUNT = 25;
 
-  private final Supplier<List<TransactionId>> waiterSource;
-  private final UnaryOperator<List<TransactionId>> idleFilter;
-  private List<TransactionId> blockedIds = List.of();
+  private final BooleanSupplier hasBlockedTransaction;
+  private final LongPredicate hasTransactionBefore;
+  private boolean isBlocked;
+  private long detectionNanos;
   private int minTransactionCount = Integer.MAX_VALUE;
   private int stalledPollCount;
 
-  /**
-   * @param waiterSource returns the lock waiters of all shards
-   * @param idleFilter keeps the transactions that are open and idle on a draining shard
-   */
-  BlockedTransactions(
-      Supplier<List<TransactionId>> waiterSource, UnaryOperator<List<TransactionId>> idleFilter) {
-    this.waiterSource = waiterSource;
-    this.idleFilter = idleFilter;
+  BlockedTransactions(BooleanSupplier hasBlockedTransaction, LongPredicate hasTransactionBefore) {
+    this.hasBlockedTransaction = hasBlockedTransaction;
+    this.hasTransactionBefore = hasTransactionBefore;
   }
 
-  /** Records one poll of the drain, and returns whether a transaction is blocked. */
-  boolean recordPoll(int transactionCount) {
-    if (!blockedIds.isEmpty()) {
-      blockedIds = idleFilter.apply(blockedIds);
+  /** Records one poll of the drain, and returns whether to admit cross-shard transactions. */
+  boolean recordPoll(long nowNanos, int transactionCount) {
+    if (isBlocked) {
+      isBlocked = hasTransactionBefore.test(detectionNanos);
       minTransactionCount = Integer.MAX_VALUE;
     } else if (transactionCount < minTransactionCount) {
       minTransactionCount = transactionCount;
       stalledPollCount = 0;
     } else if (++stalledPollCount % STALL_POLL_COUNT == 0) {
-      blockedIds = idleFilter.apply(waiterSource.get());
+      isBlocked = hasBlockedTransaction.getAsBoolean();
+      detectionNanos = nowNanos;
     }
-    return !blockedIds.isEmpty();
+    return isBlocked;
   }
 }

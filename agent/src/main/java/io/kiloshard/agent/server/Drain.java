@@ -10,9 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -77,8 +75,7 @@ public final class Drain {
 
   /** Whether a transaction, its snapshot or a session-level lock is likely to outlast a drain. */
   public boolean hasOldTransaction() {
-    long limitNanos = Environment.getNanos() - OLD_TRANSACTION_AGE.toNanos();
-    return !testAll(executor -> !executor.hasTransactionBefore(limitNanos));
+    return hasTransactionBefore(Environment.getNanos() - OLD_TRANSACTION_AGE.toNanos());
   }
 
   public boolean hasSessionLock() {
@@ -95,12 +92,13 @@ public final class Drain {
           executor.snapshots.setDraining(true);
           executor.setMaxStartMillis(startMillis);
         });
-    var blocked = new BlockedTransactions(this::fetchLockWaiterIds, this::selectIdleTransactions);
+    var blocked = new BlockedTransactions(this::hasBlockedTransaction, this::hasTransactionBefore);
     while (!tryStartDraining(ignoresSessionLocks)) {
       if (!sleepUnlessExpired(progress)) {
         return false;
       }
-      if (blocked.recordPoll(progress.getTransactionCount())
+      // A session-level lock counts as a transaction that never ends.
+      if (!ignoresSessionLocks && blocked.recordPoll(Environment.getNanos(), progress.getTransactionCount())
           || progress.advancesLimit(Environment.getNanos())) {
         long nowMillis = Environment.getEpochMillis();
         updateAll(executor -> executor.setMaxStartMillis(nowMillis));
@@ -114,18 +112,17 @@ public final class Drain {
     return true;
   }
 
-  private List<TransactionId> fetchLockWaiterIds() {
-    return shards.getFirst().getService(LockWaiters.class).fetchWaiterIds();
+  /** A lock waiter that is idle on one of the shards waits on another shard. */
+  private boolean hasBlockedTransaction() {
+    List<TransactionId> waiterIds = shards.getFirst().getService(LockWaiters.class).fetchWaiterIds();
+    return !testAll(
+        executor ->
+            waiterIds.stream()
+                .noneMatch(executor.getRuntime().getService(TransactionTable.class)::isIdle));
   }
 
-  private List<TransactionId> selectIdleTransactions(List<TransactionId> ids) {
-    Set<TransactionId> idleIds = ConcurrentHashMap.newKeySet();
-    updateAll(
-        executor ->
-            ids.stream()
-                .filter(executor.getRuntime().getService(TransactionTable.class)::isIdle)
-                .forEach(idleIds::add));
-    return List.copyOf(idleIds);
+  private boolean hasTransactionBefore(long limitNanos) {
+    return !testAll(executor -> !executor.hasTransactionBefore(limitNanos));
   }
 
   /** Admits all requests again. May be called on the event loop. */

@@ -282,6 +282,17 @@ final class StatusCommand implements Callable<Integer> {
                 move.copiedRowCount()));
     TextTable.printTable(
         output,
+        List.of("PINNED BUCKET", "SHARD", "ITS BUCKETS"),
+        status.shards().stream()
+            .flatMap(
+                shard ->
+                    shard.buckets().stream()
+                        .filter(status.plan().pinnedBuckets()::contains)
+                        .map(bucket -> List.<Object>of(bucket, shard.name(), shard.buckets().size())))
+            .toList(),
+        row -> row);
+    TextTable.printTable(
+        output,
         List.of("UNRESOLVED TRANSACTION", "SHARD", "DECISION SHARD"),
         status.unresolvedTransactions(),
         transaction -> List.of(transaction.id(), transaction.shard(), transaction.decisionShard()));

@@ -24,9 +24,14 @@ public final class AdminRequests {
     public static final String METHOD = "controller.remove_shard";
   }
 
-  /** Moves one bucket. */
-  public record MoveBucket(int bucket, String target) {
+  /** Moves one bucket. A pinned one stays pinned, also without {@code pin}. */
+  public record MoveBucket(int bucket, String target, boolean pin) {
     public static final String METHOD = "controller.move_bucket";
+  }
+
+  /** Lets plans move a bucket again. */
+  public record UnpinBucket(int bucket) {
+    public static final String METHOD = "controller.unpin_bucket";
   }
 
   /** Evens out the shards. A null criterion means the load, or the count while there is none. */

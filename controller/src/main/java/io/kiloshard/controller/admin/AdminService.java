@@ -10,6 +10,7 @@ import io.kiloshard.controller.admin.AdminRequests.Rebalance;
 import io.kiloshard.controller.admin.AdminRequests.RebalancePlan;
 import io.kiloshard.controller.admin.AdminRequests.RemoveShard;
 import io.kiloshard.controller.admin.AdminRequests.ThrottleMoves;
+import io.kiloshard.controller.admin.AdminRequests.UnpinBucket;
 import io.kiloshard.controller.placement.ClusterLoad;
 import io.kiloshard.controller.placement.LoadMonitor;
 import io.kiloshard.controller.placement.PlacementPlanner;
@@ -47,6 +48,7 @@ public final class AdminService {
         .registerMethod(AddStandby.METHOD, AddStandby.class, this::addStandby)
         .registerMethod(RemoveShard.METHOD, RemoveShard.class, this::removeShard)
         .registerMethod(MoveBucket.METHOD, MoveBucket.class, this::moveBucket)
+        .registerMethod(UnpinBucket.METHOD, UnpinBucket.class, this::unpinBucket)
         .registerMethod(Rebalance.METHOD, Rebalance.class, this::rebalanceBuckets)
         .registerMethod(
             PauseMoves.METHOD,
@@ -93,14 +95,23 @@ public final class AdminService {
   }
 
   private Empty removeShard(RemoveShard request) {
+    MovePlan plan = state.readPlan();
     state.readFoundedTable();
     state.updateTable(
         table -> {
-          RoutingTable changed =
-              table.withShard(getShard(table, request.name()).withState(ShardInfo.State.DRAINING));
+          ShardInfo shard = getShard(table, request.name());
+          RoutingTable changed = table.withShard(shard.withState(ShardInfo.State.DRAINING));
           checkRequest(
               !ClusterState.listShards(changed, ShardInfo.State.ACTIVE).isEmpty(),
               request.name() + " is the last active shard");
+          List<Integer> pinnedBuckets = plan.listPinnedBuckets(table, shard.id());
+          checkRequest(
+              pinnedBuckets.isEmpty(),
+              "%s has the pinned buckets %s; run 'bucket move' or 'bucket unpin' for them first"
+                  .formatted(request.name(), pinnedBuckets));
+          checkRequest(
+              table.getBuckets(shard.id()).isEmpty() || !plan.listBalancedShardIds(changed).isEmpty(),
+              "all other active shards have only pinned buckets; run 'shard add' or 'bucket unpin' first");
           return changed;
         });
     return new Empty();
@@ -108,14 +119,26 @@ public final class AdminService {
 
   private Empty moveBucket(MoveBucket request) {
     int bucket = request.bucket();
-    checkRequest(
-        bucket >= 0 && bucket < Buckets.COUNT,
-        "bucket " + bucket + " is outside 0.." + (Buckets.COUNT - 1));
+    checkBucket(bucket);
     ShardInfo target = getShard(state.readFoundedTable(), request.target());
     checkRequest(
         target.state() == ShardInfo.State.ACTIVE,
         "shard " + target.name() + " is in state " + target.state());
-    return updatePlan(plan -> plan.withMoves(Map.of(bucket, target.id())));
+    return updatePlan(
+        plan ->
+            (request.pin() ? plan.withPin(bucket, /* isPinned= */ true) : plan)
+                .withMoves(Map.of(bucket, target.id())));
+  }
+
+  private Empty unpinBucket(UnpinBucket request) {
+    checkBucket(request.bucket());
+    return updatePlan(plan -> plan.withPin(request.bucket(), /* isPinned= */ false));
+  }
+
+  private static void checkBucket(int bucket) {
+    checkRequest(
+        bucket >= 0 && bucket < Buckets.COUNT,
+        "bucket " + bucket + " is outside 0.." + (Buckets.COUNT - 1));
   }
 
   private RebalancePlan rebalanceBuckets(Rebalance request) {
@@ -127,10 +150,14 @@ public final class AdminService {
     if (!request.dryRun()) {
       boolean isCreating = !ClusterState.listShards(table, ShardInfo.State.CREATING).isEmpty();
       updatePlan(
-          current ->
-              current
-                  .withMoves(placement.targetsByBucket())
-                  .withRebalanceRequested(isCreating || current.rebalanceRequested()));
+          current -> {
+            checkRequest(
+                current.pinnedBuckets().equals(plan.pinnedBuckets()),
+                "the pinned buckets changed during the planning; repeat the command");
+            return current
+                .withMoves(placement.targetsByBucket())
+                .withRebalanceRequested(isCreating || current.rebalanceRequested());
+          });
     }
     Map<Integer, Double> loads = load.computeRelativeLoads(table);
     List<PlannedMove> moves =

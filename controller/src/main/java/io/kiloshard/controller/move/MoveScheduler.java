@@ -119,6 +119,7 @@ public final class MoveScheduler {
         "shard-draining",
         hasBucketsToDrain(table, plan)
             ? "no active shard has the disk space for all buckets"
+                + (plan.pinnedBuckets().isEmpty() ? "" : ", or pinned buckets prevent their moves")
             : null);
     return plan;
   }

@@ -2,17 +2,15 @@ package io.kiloshard.controller.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
-import io.kiloshard.core.routing.ShardInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -21,6 +19,8 @@ import java.util.TreeMap;
  */
 final class CountBalancer {
   private final int[] owners;
+  private final int[] balancedBuckets;
+  private final Set<Integer> pinnedBuckets;
   private final Map<Integer, String> agentNames = new HashMap<>();
   private final Map<Integer, Integer> bucketCounts = new HashMap<>();
 
@@ -29,19 +29,21 @@ final class CountBalancer {
 
   private CountBalancer(RoutingTable table, MovePlan plan) {
     owners = plan.computeFinalOwners(table);
+    balancedBuckets = plan.listBalancedBuckets(table);
+    pinnedBuckets = plan.pinnedBuckets();
     table.shards().forEach(shard -> agentNames.put(shard.id(), shard.getPrimaryNode().agentName()));
-    for (int owner : owners) {
-      bucketCounts.merge(owner, 1, Integer::sum);
+    for (int bucket : balancedBuckets) {
+      bucketCounts.merge(owners[bucket], 1, Integer::sum);
     }
-    for (ShardInfo shard : ClusterState.listShards(table, ShardInfo.State.ACTIVE)) {
-      quotas.put(shard.id(), getBucketCount(shard.id()));
+    for (int shardId : plan.listBalancedShardIds(table)) {
+      quotas.put(shardId, getBucketCount(shardId));
     }
   }
 
   /** Returns the target of each bucket that must move after the moves of {@code plan}. */
   static Map<Integer, Integer> planRebalance(RoutingTable table, MovePlan plan) {
     var balancer = new CountBalancer(table, plan);
-    balancer.quotas.replaceAll((_, _) -> Buckets.COUNT / balancer.quotas.size());
+    balancer.quotas.replaceAll((shardId, _) -> plan.listPinnedBuckets(table, shardId).size());
     return balancer.planMoves();
   }
 
@@ -50,13 +52,17 @@ final class CountBalancer {
     return new CountBalancer(table, plan).planMoves();
   }
 
-  /** Each shard keeps its lowest buckets, so bucket 0 and its unsharded tables move last. */
+  /** Each shard keeps its pinned and then its lowest buckets, so bucket 0 and its unsharded tables move last. */
   private Map<Integer, Integer> planMoves() {
+    if (quotas.isEmpty()) {
+      return Map.of();
+    }
     raiseQuotas();
     Map<Integer, Integer> deficits = new TreeMap<>(quotas);
     List<Integer> surplusBuckets = new ArrayList<>();
-    for (int bucket = 0; bucket < owners.length; bucket++) {
-      if (!tryReduceDeficit(deficits, owners[bucket])) {
+    pinnedBuckets.forEach(bucket -> tryReduceDeficit(deficits, owners[bucket]));
+    for (int bucket : balancedBuckets) {
+      if (!pinnedBuckets.contains(bucket) && !tryReduceDeficit(deficits, owners[bucket])) {
         surplusBuckets.add(bucket);
       }
     }
@@ -92,7 +98,7 @@ final class CountBalancer {
             .thenComparing(quota -> quota.getValue() >= getBucketCount(quota.getKey()))
             .thenComparing(quota -> deficitsByAgent.getOrDefault(getAgentName(quota.getKey()), 0));
     int quotaSum = quotas.values().stream().mapToInt(Integer::intValue).sum();
-    for (; quotaSum < Buckets.COUNT; quotaSum++) {
+    for (; quotaSum < balancedBuckets.length; quotaSum++) {
       int shardId = Collections.min(quotas.entrySet(), priority).getKey();
       quotas.merge(shardId, 1, Integer::sum);
       deficitsByAgent.merge(getAgentName(shardId), 1, Integer::sum);

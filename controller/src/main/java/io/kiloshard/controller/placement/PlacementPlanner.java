@@ -1,12 +1,11 @@
 package io.kiloshard.controller.placement;
 
-import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
-import io.kiloshard.core.routing.ShardInfo;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -52,10 +51,13 @@ public final class PlacementPlanner {
 
   private final RoutingTable table;
   private final MovePlan plan;
-  private final ClusterLoad load;
+
+  /** The recent statements, without those of shards that have only pinned buckets. */
+  private final double statementCount;
+
   private final int[] initialOwners;
   private final int[] owners;
-  private final List<Integer> activeIds;
+  private final List<Integer> balancedIds;
   private final DiskBudget disks;
   private final double[] weights = new double[Buckets.COUNT];
   private final Map<Integer, Double> capacities;
@@ -66,18 +68,20 @@ public final class PlacementPlanner {
   public PlacementPlanner(RoutingTable table, MovePlan plan, ClusterLoad load) {
     this.table = table;
     this.plan = plan;
-    this.load = load;
     initialOwners = plan.computeFinalOwners(table);
     owners = table.owners().clone();
-    activeIds =
-        ClusterState.listShards(table, ShardInfo.State.ACTIVE).stream().map(ShardInfo::id).toList();
+    balancedIds = plan.listBalancedShardIds(table);
+    int[] balancedBuckets = plan.listBalancedBuckets(table);
+    statementCount =
+        Arrays.stream(balancedBuckets).mapToDouble(bucket -> load.statementCounts()[bucket]).sum();
     disks = new DiskBudget(table, load);
     capacities = load.computeCapacities(table);
     table.shards().forEach(shard -> agentNames.put(shard.id(), shard.getPrimaryNode().agentName()));
-    double totalCapacity = activeIds.stream().mapToDouble(this::getCapacity).sum();
-    double totalCount = Math.max(1, load.getTotalCount());
-    for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
-      double share = load.statementCounts()[bucket] / totalCount + IDLE_WEIGHT / Buckets.COUNT;
+    double totalCapacity = balancedIds.stream().mapToDouble(this::getCapacity).sum();
+    for (int bucket : balancedBuckets) {
+      double share =
+          load.statementCounts()[bucket] / Math.max(1, statementCount)
+              + IDLE_WEIGHT / balancedBuckets.length;
       weights[bucket] = share / (1 + IDLE_WEIGHT) * totalCapacity;
       weightsByShard.merge(owners[bucket], weights[bucket], Double::sum);
     }
@@ -86,11 +90,11 @@ public final class PlacementPlanner {
 
   /** A null {@code criterion} selects the load if enough has been measured, otherwise the count. */
   public Placement planRebalance(@Nullable Criterion criterion) {
-    if (criterion == Criterion.LOAD && load.getTotalCount() < MIN_STATEMENT_COUNT) {
+    if (criterion == Criterion.LOAD && statementCount < MIN_STATEMENT_COUNT) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "planning by load needs %d recent statements on single buckets, but %.0f were measured"
-              .formatted(MIN_STATEMENT_COUNT, load.getTotalCount()));
+              .formatted(MIN_STATEMENT_COUNT, statementCount));
     }
     Map<Integer, Integer> countMoves = CountBalancer.planRebalance(table, plan);
     if (Objects.requireNonNullElseGet(criterion, this::selectCriterion) == Criterion.COUNT) {
@@ -99,7 +103,7 @@ public final class PlacementPlanner {
     drainShards();
     // A new shard takes its share of the data too, so only the choice of buckets follows the load.
     List<Integer> emptyIds =
-        activeIds.stream().filter(id -> listBuckets(id).findAny().isEmpty()).toList();
+        balancedIds.stream().filter(id -> listBuckets(id).findAny().isEmpty()).toList();
     countMoves.forEach(
         (bucket, targetId) -> {
           if (emptyIds.contains(targetId) && !isMoved(bucket)) {
@@ -122,7 +126,7 @@ public final class PlacementPlanner {
   }
 
   private Criterion selectCriterion() {
-    return load.getTotalCount() < DEFAULT_MIN_STATEMENT_COUNT ? Criterion.COUNT : Criterion.LOAD;
+    return statementCount < DEFAULT_MIN_STATEMENT_COUNT ? Criterion.COUNT : Criterion.LOAD;
   }
 
   private Placement finishByCount(Map<Integer, Integer> countMoves) {
@@ -142,7 +146,7 @@ public final class PlacementPlanner {
   /** Places the heaviest bucket first, where it gives the lowest utilization. */
   private void drainShards() {
     IntStream.range(0, Buckets.COUNT)
-        .filter(bucket -> !activeIds.contains(owners[bucket]))
+        .filter(bucket -> !balancedIds.contains(owners[bucket]) && !isPinned(bucket))
         .boxed()
         .sorted(Comparator.comparingDouble(bucket -> -weights[bucket]))
         .toList()
@@ -156,7 +160,7 @@ public final class PlacementPlanner {
     for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
       int sourceId = initialOwners[bucket];
       int targetId = owners[bucket];
-      if (sourceId == targetId || !activeIds.contains(sourceId)) {
+      if (sourceId == targetId || !balancedIds.contains(sourceId)) {
         continue;
       }
       double idealWeight = weights[bucket] + computeEveningWeight(sourceId, targetId);
@@ -164,7 +168,7 @@ public final class PlacementPlanner {
       double bestDistance = Math.abs(weights[bucket] - idealWeight) - computeMinGain();
       for (int other : listBuckets(sourceId).toArray()) {
         double distance = Math.abs(weights[other] - idealWeight);
-        if (distance < bestDistance && other != Buckets.HOME_BUCKET && !isMoved(other)) {
+        if (distance < bestDistance && mayMoveForLoad(other) && !isMoved(other)) {
           best = other;
           bestDistance = distance;
         }
@@ -187,7 +191,7 @@ public final class PlacementPlanner {
 
   private boolean relieveBusiestShards() {
     boolean hasChanged = false;
-    double maxCapacity = activeIds.stream().mapToDouble(this::getCapacity).max().orElse(1);
+    double maxCapacity = balancedIds.stream().mapToDouble(this::getCapacity).max().orElse(1);
     for (int shardId : listBusiestFirst()) {
       // No placement is better than the shard's heaviest bucket alone on the fastest shard.
       double bound =
@@ -196,7 +200,7 @@ public final class PlacementPlanner {
               listBuckets(shardId).mapToDouble(bucket -> weights[bucket]).max().orElse(0)
                   / maxCapacity);
       // Statements arrive by chance, so this is three standard deviations of the measurement.
-      double noise = 3 / Math.sqrt(Math.max(1, load.getTotalCount() / activeIds.size()));
+      double noise = 3 / Math.sqrt(Math.max(1, statementCount / balancedIds.size()));
       // A shard that this plan has loaded must not end close to the first factor either.
       if (getUtilization(shardId) > bound * (START_TOLERANCE + noise)
           || listBuckets(shardId).anyMatch(this::isMoved)) {
@@ -214,9 +218,7 @@ public final class PlacementPlanner {
     int bestBucket = -1;
     int bestTargetId = -1;
     double bestUtilization = getUtilization(sourceId) - computeMinGain() / getCapacity(sourceId);
-    // A move of the home bucket would change the OIDs that clients see.
-    for (int bucket :
-        listBuckets(sourceId).filter(other -> other != Buckets.HOME_BUCKET).toArray()) {
+    for (int bucket : listBuckets(sourceId).filter(this::mayMoveForLoad).toArray()) {
       int targetId =
           requiredTargetId.isEmpty()
               ? findTarget(bucket).orElse(sourceId)
@@ -240,7 +242,7 @@ public final class PlacementPlanner {
    */
   private Optional<Integer> findTarget(int bucket) {
     int sourceId = initialOwners[bucket];
-    return activeIds.stream()
+    return balancedIds.stream()
         .filter(id -> id != owners[bucket] && hasSpace(bucket, id))
         .min(
             Comparator.comparingDouble(
@@ -260,7 +262,7 @@ public final class PlacementPlanner {
   }
 
   private double computeMinGain() {
-    return MIN_GAIN * activeIds.size() / Buckets.COUNT;
+    return MIN_GAIN * balancedIds.size() / Buckets.COUNT;
   }
 
   private boolean hasSpace(int bucket, int shardId) {
@@ -285,6 +287,15 @@ public final class PlacementPlanner {
     owners[bucket] = shardId;
   }
 
+  private boolean isPinned(int bucket) {
+    return plan.pinnedBuckets().contains(bucket);
+  }
+
+  /** A move of the home bucket would change the OIDs that clients see. */
+  private boolean mayMoveForLoad(int bucket) {
+    return bucket != Buckets.HOME_BUCKET && !isPinned(bucket);
+  }
+
   private boolean isMoved(int bucket) {
     return owners[bucket] != initialOwners[bucket];
   }
@@ -294,7 +305,7 @@ public final class PlacementPlanner {
   }
 
   private List<Integer> listBusiestFirst() {
-    return activeIds.stream()
+    return balancedIds.stream()
         .sorted(Comparator.comparingDouble(id -> -getUtilization(id)))
         .toList();
   }

@@ -58,6 +58,49 @@ class PlacementPlannerTest {
     assertThat(movedBuckets).doesNotHaveDuplicates();
   }
 
+  @Property(tries = 20, seed = "1")
+  void keepsPinnedBucketsAndBalancesTheOtherShards(
+      @ForAll @IntRange(min = 2, max = 16) int shardCount,
+      @ForAll Criterion criterion,
+      @ForAll long seed) {
+    RoutingTable initial = createTable(shardCount, 2);
+    double[] counts = createZipfLoad(seed).statementCounts();
+    counts[5] = 100_000_000;
+    var load = new ClusterLoad(counts, 60, Map.of());
+    int dedicatedId = shardCount;
+    MovePlan plan = MovePlan.EMPTY.withMoves(Map.of(5, dedicatedId)).withPin(5, true);
+    for (int bucket = Buckets.COUNT - 100; bucket < Buckets.COUNT; bucket++) {
+      plan = plan.withPin(bucket, true);
+    }
+
+    Placement placement = new PlacementPlanner(initial, plan, load).planRebalance(criterion);
+
+    assertThat(placement.targetsByBucket().keySet()).doesNotContainAnyElementsOf(plan.pinnedBuckets());
+    assertThat(placement.targetsByBucket()).doesNotContainValue(dedicatedId);
+    int[] owners = plan.withMoves(placement.targetsByBucket()).computeFinalOwners(initial);
+    var totals = new HashMap<Integer, Double>();
+    for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+      totals.merge(owners[bucket], criterion == Criterion.LOAD ? counts[bucket] : 1, Double::sum);
+    }
+    totals.remove(dedicatedId);
+    double mean = totals.values().stream().mapToDouble(total -> total).sum() / (shardCount + 1);
+    assertThat(Collections.max(totals.values()))
+        .isLessThan(criterion == Criterion.LOAD ? 1.2 * mean : mean + 1);
+  }
+
+  @Test
+  void leavesAShardMorePinnedBucketsThanItsShare() {
+    RoutingTable table = createTable(1, 3);
+    MovePlan plan = MovePlan.EMPTY;
+    for (int bucket = 424; bucket < Buckets.COUNT; bucket++) {
+      plan = plan.withPin(bucket, true);
+    }
+
+    assertThat(new PlacementPlanner(table, plan, ClusterLoad.NONE).planRebalance(null).targetsByBucket())
+        .hasSize(424)
+        .doesNotContainKey(424);
+  }
+
   @Test
   void growsTo72ShardsWithFewMoreMovesThanByCount() {
     ClusterLoad load = createZipfLoad(1);
