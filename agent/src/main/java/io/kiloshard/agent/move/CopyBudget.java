@@ -20,6 +20,9 @@ final class CopyBudget {
   /** A statement that takes longer than this has waited for a lock, a connection or the disk. */
   static final long MAX_BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** The target utilization of a host whose shards own no bucket yet. */
+  private static final double EMPTY_HOST_UTILIZATION = 0.95;
+
   /** Streams added per sample and unit of spare utilization. */
   private static final double GAIN = 3;
 
@@ -29,7 +32,7 @@ final class CopyBudget {
   /** The stream time charged for an attempt's connections, replication slot and cutover. */
   private static final long ATTEMPT_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final double targetUtilization;
+  private final DoubleSupplier targetUtilization;
   private final DoubleSupplier utilizationSampler;
   private final LatencyLimit latencyLimit;
   private final LongSupplier nanoClock;
@@ -39,7 +42,7 @@ final class CopyBudget {
   private long nextDeletionNanos;
 
   CopyBudget(
-      double targetUtilization,
+      DoubleSupplier targetUtilization,
       DoubleSupplier utilizationSampler,
       LatencyLimit latencyLimit,
       LongSupplier nanoClock) {
@@ -52,15 +55,25 @@ final class CopyBudget {
     nextDeletionNanos = lastSampleNanos;
   }
 
+  /**
+   * Returns the utilization up to which a host without proxies may copy. A new shard's host has few
+   * clients to delay until its buckets have arrived.
+   */
+  static double computeTargetUtilization(double configured, int ownedCount, int importedCount) {
+    return configured
+        + Math.max(0, EMPTY_HOST_UTILIZATION - configured)
+            * importedCount
+            / Math.max(1, ownedCount + importedCount);
+  }
+
   synchronized double getStreamCount() {
     long elapsedNanos = nanoClock.getAsLong() - lastSampleNanos;
     if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
       lastSampleNanos += elapsedNanos;
       double previous = elapsedNanos < EXPIRY_NANOS ? streamCount : 0;
+      double target = targetUtilization.getAsDouble();
       double change =
-          targetUtilization < 1
-              ? GAIN * (targetUtilization - utilizationSampler.getAsDouble())
-              : MAX_STREAM_COUNT;
+          target < 1 ? GAIN * (target - utilizationSampler.getAsDouble()) : MAX_STREAM_COUNT;
       streamCount =
           Math.clamp(previous + change, MIN_STREAM_COUNT, latencyLimit.sampleLimit(previous));
     }

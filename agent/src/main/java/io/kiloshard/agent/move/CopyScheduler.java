@@ -6,7 +6,10 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.agent.server.ShardExecutor;
 import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.routing.RoutingTable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -23,6 +26,7 @@ final class CopyScheduler {
   private static final long BACKLOG_POLL_MILLIS = 100;
 
   private final AgentContext agent;
+  private final LatencyLimit latencyLimit;
   private final CopyBudget budget;
 
   /** Only the attempt that has waited longest polls the budget. */
@@ -30,12 +34,33 @@ final class CopyScheduler {
 
   CopyScheduler(AgentContext agent) {
     this.agent = agent;
+    latencyLimit = new LatencyLimit(() -> AgentLoad.countStatements(agent));
     budget =
         new CopyBudget(
-            agent.getConfig().getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0,
+            this::computeTargetUtilization,
             CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0,
-            new LatencyLimit(() -> AgentLoad.countStatements(agent)),
+            latencyLimit,
             Environment::getNanos);
+  }
+
+  private double computeTargetUtilization() {
+    ClusterConfig config = agent.getConfig();
+    double configured = config.getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0;
+    String host = config.getNode(agent.getName()).host();
+    if (config.getNodes(Role.PROXY).stream().anyMatch(proxy -> proxy.host().equals(host))) {
+      return configured;
+    }
+    // Standbys and the shards of other agents share the host's CPUs too.
+    RoutingTable table = agent.getRoutingTable();
+    int ownedCount =
+        table.shards().stream()
+            .filter(
+                shard ->
+                    shard.nodes().stream().anyMatch(node -> node.agentAddress().host().equals(host)))
+            .mapToInt(shard -> table.getBuckets(shard.id()).size())
+            .sum();
+    return CopyBudget.computeTargetUtilization(
+        configured, ownedCount, sumOverShards(ShardMoves::countImportedBuckets));
   }
 
   void waitForAdmission(ShardRuntime source) throws InterruptedException {
@@ -74,7 +99,12 @@ final class CopyScheduler {
     return budget.getStreamCount() / Math.max(1, sumOverShards(ShardMoves::countCopyingExports));
   }
 
-  double getStreamsPerImport() {
+  double getBaselineLateShare() {
+    return latencyLimit.getBaselineLateShare();
+  }
+
+  double getStreamsPerImport(double sourceLateShare) {
+    latencyLimit.adoptBaseline(sourceLateShare);
     return budget.getStreamCount() / Math.max(1, sumOverShards(ShardMoves::countImports));
   }
 

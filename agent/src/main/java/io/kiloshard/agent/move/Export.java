@@ -46,6 +46,7 @@ final class Export {
   private final CopyScheduler scheduler;
   private final MoveAttempt attempt;
 
+  private final StreamShares shares = new StreamShares(this::sampleShares);
   private final SnapshotCopier copier;
   private volatile Phase phase = Phase.STARTING;
   private volatile @Nullable Wait currentWait;
@@ -63,14 +64,17 @@ final class Export {
     this.peers = peers;
     this.scheduler = scheduler;
     this.attempt = attempt;
-    copier =
-        new SnapshotCopier(
-            runtime,
-            attempt.buckets(),
-            () -> {
-              CopyScheduler.yieldToClients(runtime);
-              return Math.min(scheduler.getStreamsPerExport(), peers.fetchStreamCount(attempt));
-            });
+    copier = new SnapshotCopier(runtime, attempt.buckets(), shares);
+  }
+
+  private StreamShares.Sample sampleShares() throws InterruptedException {
+    CopyScheduler.yieldToClients(runtime);
+    double sourceCount = scheduler.getStreamsPerExport();
+    double targetCount = peers.fetchStreamCount(attempt, scheduler.getBaselineLateShare());
+    // On one host, the target's inserts can delay the source's clients.
+    return new StreamShares.Sample(
+        sourceCount,
+        peers.isOnThisHost(attempt.targetShardId()) ? Math.min(sourceCount, targetCount) : targetCount);
   }
 
   BucketReport.Progress getProgress() {
@@ -149,12 +153,14 @@ final class Export {
       translator.getProgress().addTables(tables);
 
       phase = Phase.COPYING;
+      long copyStartNanos = Environment.getNanos();
       while (!copier.copyChunk(
           source, translator, writer, changes.getRangeNanos(), changes.computeChunkDeadline(0))) {
         changes.advanceSnapshot(_ -> {});
       }
       writer.flushCommits();
       phase = Phase.VERIFYING;
+      long copyEndNanos = Environment.getNanos();
       new CopyVerifier(
               runtime,
               attempt,
@@ -168,9 +174,17 @@ final class Export {
                       compared,
                       attempt.buckets(),
                       changes.getRangeNanos(),
-                      copier::sampleStreamCount,
+                      shares,
                       new ObsoleteTables(runtime, writer)))
           .verifyCopy();
+      LOG.info(
+          "Copied {} rows of {} to shard {} in {} ms and compared them in {} ms, with {}",
+          copier.getCopiedRowCount(),
+          runtime.getInfo().name(),
+          attempt.targetShardId(),
+          TimeUnit.NANOSECONDS.toMillis(copyEndNanos - copyStartNanos),
+          TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - copyEndNanos),
+          shares.formatMeans());
       phase = Phase.WARMING;
       TargetWarmer.analyzeTables(writer, copier.getRowCountsByTable());
       peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));

@@ -11,7 +11,6 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardNode;
-import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.MoveAttempt;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +33,9 @@ final class MovePeers {
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
 
   record BeginImport(MoveAttempt attempt, long baseVersion, RoutingTable routingTable) {}
+
+  /** Has the share of the source's statements that were late before its moves. */
+  record GetStreamCount(double baselineLateShare) {}
 
   record CheckImport(MoveAttempt attempt, long batchCount) {}
 
@@ -64,8 +66,15 @@ final class MovePeers {
   }
 
   /** Returns the copy streams that the target's host allows each import. */
-  double fetchStreamCount(MoveAttempt attempt) {
-    return callAgent(attempt.targetShardId(), GET_STREAM_COUNT, new Empty(), Double.class, TIMEOUT);
+  double fetchStreamCount(MoveAttempt attempt, double baselineLateShare) {
+    return callAgent(attempt.targetShardId(), GET_STREAM_COUNT, new GetStreamCount(baselineLateShare), Double.class, TIMEOUT);
+  }
+
+  boolean isOnThisHost(int shardId) {
+    return getPrimaryNode(shardId)
+        .agentAddress()
+        .host()
+        .equals(getPrimaryNode(runtime.getShardId()).agentAddress().host());
   }
 
   /** A failure leaves the target cold, and the next step detects a lost one. */

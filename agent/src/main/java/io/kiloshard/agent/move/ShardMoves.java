@@ -77,7 +77,7 @@ public final class ShardMoves {
             MovePeers.BeginImport.class,
             request -> shards.apply(request.attempt().targetShardId()).beginImport(request))
         .registerMethod(
-            MovePeers.GET_STREAM_COUNT, Empty.class, _ -> scheduler.getStreamsPerImport())
+            MovePeers.GET_STREAM_COUNT, MovePeers.GetStreamCount.class, request -> scheduler.getStreamsPerImport(request.baselineLateShare()))
         .registerMethod(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,
@@ -112,6 +112,10 @@ public final class ShardMoves {
 
   int countImports() {
     return store.getOwnership().imports().size();
+  }
+
+  int countImportedBuckets() {
+    return store.getOwnership().imports().stream().mapToInt(attempt -> attempt.buckets().size()).sum();
   }
 
   private void start() {

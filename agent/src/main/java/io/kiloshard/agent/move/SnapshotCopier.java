@@ -39,21 +39,14 @@ final class SnapshotCopier {
   /** Index maintenance on the target is slower than the scan, so several batches load at once. */
   private static final int MAX_CONCURRENT_BATCHES = 6;
 
-  /** Returns a share of the {@link CopyBudget}. It may block. */
-  interface StreamLimit {
-    double awaitStreamCount() throws InterruptedException;
-  }
-
   private final ShardRuntime runtime;
   private final BucketSet buckets;
-  private final StreamLimit streamLimit;
+  private final StreamShares shares;
   private final BlockingQueue<Future<Integer>> completedBatches =
       new ArrayBlockingQueue<>(MAX_CONCURRENT_BATCHES);
   private final AtomicLong copiedRowCount = new AtomicLong();
   private volatile int maxRowsPerSecond;
   private long nextBatchNanos = Environment.getNanos();
-  private long nextLimitNanos = Environment.getNanos();
-  private double sampledStreamCount;
   private int pendingBatchCount;
   private final Queue<byte[]> bufferedRows = new ArrayDeque<>();
   private long bufferedBytes;
@@ -64,10 +57,10 @@ final class SnapshotCopier {
 
   private long chunkDeadlineNanos = Environment.getNanos();
 
-  SnapshotCopier(ShardRuntime runtime, BucketSet buckets, StreamLimit streamLimit) {
+  SnapshotCopier(ShardRuntime runtime, BucketSet buckets, StreamShares shares) {
     this.runtime = runtime;
     this.buckets = buckets;
-    this.streamLimit = streamLimit;
+    this.shares = shares;
   }
 
   long getCopiedRowCount() {
@@ -143,9 +136,15 @@ final class SnapshotCopier {
         source,
         chunkDeadlineNanos,
         range -> {
+          long startNanos = Environment.getNanos();
           readRows(source, moving, range, mayHaveLargeRows, writer, executor);
           ObsoleteTables.releaseLocks(source, start);
+          long endNanos = Environment.getNanos();
           writeBatches(moving, BATCH_BYTES, writer, executor);
+          // The source has been idle while the batches waited for the target.
+          long idleNanos =
+              StreamShares.computeIdleNanos(endNanos - startNanos, shares.awaitSample().sourceCount());
+          TimeUnit.NANOSECONDS.sleep(endNanos + idleNanos - Environment.getNanos());
         });
     ObsoleteTables.releaseLocks(source, start);
     writeBatches(moving, 0, writer, executor);
@@ -261,7 +260,7 @@ final class SnapshotCopier {
               + " "
               + SqlText.formatColumnList(moving.listCopiedColumnNames().stream())
               + " FROM STDIN";
-      double streamCount = sampleStreamCount();
+      double streamCount = Math.min(shares.awaitSample().targetCount(), MAX_CONCURRENT_BATCHES);
       int concurrency = (int) Math.ceil(streamCount);
       double dutyCycle = streamCount / concurrency;
       int rowCount = 0;
@@ -278,9 +277,7 @@ final class SnapshotCopier {
               () -> {
                 long startNanos = Environment.getNanos();
                 writer.copyRows(moving, copyInSql, data);
-                long busyNanos =
-                    Math.min(Environment.getNanos() - startNanos, CopyBudget.MAX_BUSY_NANOS);
-                TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / dutyCycle - 1)));
+                StreamShares.sleepAfterStatement(Environment.getNanos() - startNanos, dutyCycle);
                 return data.length;
               });
       copiedRowCount.addAndGet(rowCount);
@@ -289,15 +286,6 @@ final class SnapshotCopier {
         throttleRows();
       }
     }
-  }
-
-  /** Asks the {@link StreamLimit} at most once per sample interval. */
-  synchronized double sampleStreamCount() throws InterruptedException {
-    if (Environment.getNanos() - nextLimitNanos >= 0) {
-      sampledStreamCount = Math.min(streamLimit.awaitStreamCount(), MAX_CONCURRENT_BATCHES);
-      nextLimitNanos = Environment.getNanos() + CopyBudget.SAMPLE_INTERVAL_NANOS;
-    }
-    return sampledStreamCount;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.move.ChangeTranslator.Change;
+import io.kiloshard.agent.move.StreamShares.Sample;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.postgres.Queries;
@@ -10,7 +11,6 @@ import io.kiloshard.replication.Checksum;
 import io.kiloshard.replication.RunningChecksum;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,8 +19,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,16 +56,16 @@ final class TableChecksums {
 
   private final Map<TableName, Comparison> remainingComparisons = new LinkedHashMap<>();
   private final List<Difference> differences = new ArrayList<>();
-  private final SnapshotCopier.StreamLimit streamLimit;
+  private final StreamShares shares;
   private final ObsoleteTables obsoleteTables;
 
   TableChecksums(
       List<MovingTable> tables,
       BucketSet buckets,
       long rangeNanos,
-      SnapshotCopier.StreamLimit streamLimit,
+      StreamShares shares,
       ObsoleteTables obsoleteTables) {
-    this.streamLimit = streamLimit;
+    this.shares = shares;
     this.obsoleteTables = obsoleteTables;
     for (MovingTable moving : tables) {
       remainingComparisons.put(moving.table().name(), new Comparison(moving, buckets, rangeNanos));
@@ -83,13 +83,13 @@ final class TableChecksums {
       Future<?> targetScan =
           executor.submit(
               () -> {
-                scanTables(readers.target, comparison -> comparison.target, deadlineNanos);
+                scanTables(readers.target, comparison -> comparison.target, Sample::targetCount, deadlineNanos);
                 // Ends a transaction, which would time out while the source is slower.
                 readers.target.setAutoCommit(true);
                 return true;
               });
       try {
-        scanTables(readers.source, comparison -> comparison.source, deadlineNanos);
+        scanTables(readers.source, comparison -> comparison.source, Sample::sourceCount, deadlineNanos);
         targetScan.get();
       } finally {
         targetScan.cancel(/* mayInterruptIfRunning= */ true);
@@ -159,7 +159,7 @@ final class TableChecksums {
   }
 
   private void scanTables(
-      Connection connection, Function<Comparison, RunningChecksum> side, long deadlineNanos)
+      Connection connection, Function<Comparison, RunningChecksum> side, ToDoubleFunction<Sample> share, long deadlineNanos)
       throws SQLException, InterruptedException, ExecutionException {
     for (Comparison comparison : remainingComparisons.values()) {
       RunningChecksum checksum = side.apply(comparison);
@@ -171,20 +171,15 @@ final class TableChecksums {
                 checksum.addRanges(
                     connection,
                     deadlineNanos,
-                    elapsedNanos -> finishRange(connection, start, elapsedNanos)));
+                    elapsedNanos -> {
+ ObsoleteTables.releaseLocks(connection, start);
+ StreamShares.sleepAfterStatement(elapsedNanos, share.applyAsDouble(shares.awaitSample()));
+}));
         if (Environment.getNanos() - deadlineNanos >= 0) {
           return;
         }
       }
     }
-  }
-
-  /** Releases the table lock, and idles for the rest of the stream's share. */
-  private void finishRange(Connection connection, @Nullable Savepoint start, long elapsedNanos)
-      throws SQLException, InterruptedException {
-    ObsoleteTables.releaseLocks(connection, start);
-    long busyNanos = Math.min(elapsedNanos, CopyBudget.MAX_BUSY_NANOS);
-    TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / streamLimit.awaitStreamCount() - 1)));
   }
 
   private void readUnlessObsolete(

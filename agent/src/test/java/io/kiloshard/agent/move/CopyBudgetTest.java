@@ -14,11 +14,12 @@ class CopyBudgetTest {
   private double clientCores;
   private double streamCount;
   private StatementCounts counts = new StatementCounts(0, 0);
+  private final LatencyLimit latencyLimit = new LatencyLimit(() -> counts);
   private final CopyBudget budget =
       new CopyBudget(
-          0.75,
+          () -> 0.75,
           () -> Math.min(1, (clientCores + streamCount) / CORE_COUNT),
-          new LatencyLimit(() -> counts),
+          latencyLimit,
           () -> nowNanos);
 
   @Test
@@ -89,6 +90,42 @@ class CopyBudgetTest {
   }
 
   @Test
+  void ignoresBurstsAtTheRateFromBeforeTheMove() {
+    runStatements(50);
+    runBursts(500);
+    assertThat(streamCount).isCloseTo(6, within(0.1));
+
+    IntStream.range(0, 10).forEach(_ -> runStatements(1000));
+    assertThat(streamCount).isEqualTo(CopyBudget.MIN_STREAM_COUNT);
+  }
+
+  @Test
+  void newAgentAdoptsTheBaselineOfItsSource() {
+    runSample();
+    latencyLimit.adoptBaseline(0.05);
+    runBursts(500);
+
+    assertThat(streamCount).isCloseTo(6, within(0.1));
+  }
+
+  @Test
+  void servingAgentKeepsItsOwnBaseline() {
+    runStatements(0);
+    latencyLimit.adoptBaseline(0.05);
+    runBursts(500);
+
+    assertThat(streamCount).isEqualTo(CopyBudget.MIN_STREAM_COUNT);
+  }
+
+  @Test
+  void targetUtilizationFallsAsTheBucketsArrive() {
+    assertThat(CopyBudget.computeTargetUtilization(0.6, 0, 8)).isCloseTo(0.95, within(0.001));
+    assertThat(CopyBudget.computeTargetUtilization(0.6, 13, 1)).isCloseTo(0.625, within(0.001));
+    assertThat(CopyBudget.computeTargetUtilization(0.6, 0, 0)).isEqualTo(0.6);
+    assertThat(CopyBudget.computeTargetUtilization(1, 0, 8)).isEqualTo(1);
+  }
+
+  @Test
   void keepsItsLimitWhileNoStatementFollowsADelay() {
     runStatements(0);
     runStatements(1000);
@@ -109,9 +146,15 @@ class CopyBudgetTest {
 
   @Test
   void ignoresTheCpusWithATargetOfOne() {
-    var unlimited = new CopyBudget(1, () -> 1, new LatencyLimit(() -> counts), () -> nowNanos);
+    var unlimited = new CopyBudget(() -> 1, () -> 1, new LatencyLimit(() -> counts), () -> nowNanos);
 
     assertThat(unlimited.getStreamCount()).isEqualTo(CopyBudget.MAX_STREAM_COUNT);
+  }
+
+  /** Every tenth sample has late statements. */
+  private void runBursts(int lateCountPerThousand) {
+    IntStream.rangeClosed(1, 200)
+        .forEach(number -> runStatements(number % 10 == 0 ? lateCountPerThousand : 0));
   }
 
   private void runStatements(int lateCountPerThousand) {

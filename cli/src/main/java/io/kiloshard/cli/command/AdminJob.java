@@ -6,6 +6,7 @@ import io.kiloshard.controller.status.ClusterStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -69,6 +70,7 @@ final class AdminJob implements AutoCloseable {
       throws IOException, InterruptedException {
     try (var progress = new ProgressBar(progressOutput, "Moving")) {
       int totalCount = 0;
+      var rowCountsByBuckets = new HashMap<List<Integer>, Long>();
       while (true) {
         ClusterStatus status = controller.getStatus();
         if (status.plan().cancelCount() > initialStatus.plan().cancelCount()
@@ -77,12 +79,15 @@ final class AdminJob implements AutoCloseable {
         }
         int pendingCount = status.plan().targetsByBucket().size();
         totalCount = Math.max(totalCount, pendingCount);
+        // A finished move is no longer in the status.
+        status.moves().forEach(move -> rowCountsByBuckets.merge(move.buckets(), move.copiedRowCount(), Math::max));
+        long copiedRowCount = rowCountsByBuckets.values().stream().mapToLong(Long::longValue).sum();
         boolean complete = status.current() && isComplete.test(status);
         if (totalCount > 0 || !complete) {
           progress.updateProgress(
               totalCount - pendingCount,
               totalCount,
-              "buckets" + (complete ? "" : describeActivity(status)));
+              "buckets" + (complete ? "" : describeActivity(status, copiedRowCount)));
         }
         if (complete) {
           return status;
@@ -114,7 +119,7 @@ final class AdminJob implements AutoCloseable {
     controller.close();
   }
 
-  private static String describeActivity(ClusterStatus status) {
+  private static String describeActivity(ClusterStatus status, long copiedRowCount) {
     List<String> obstacles = status.listObstacles();
     if (!obstacles.isEmpty()) {
       return ", " + obstacles.getFirst().lines().findFirst().orElseThrow();
@@ -131,8 +136,6 @@ final class AdminJob implements AutoCloseable {
                 : " waits for prepared transactions");
       }
     }
-    long copiedRowCount =
-        status.moves().stream().mapToLong(ClusterStatus.Move::copiedRowCount).sum();
     return copiedRowCount == 0 ? "" : ", %,d rows copied".formatted(copiedRowCount);
   }
 }
