@@ -63,6 +63,7 @@ class PageSimulation implements PageSource {
   static final long NO_CURSOR = -1;
 
   final Random random;
+  boolean isDiskBound;
   final EmbeddedChannel channel = new EmbeddedChannel();
   final List<ChangePublisher> publishers;
   final List<ShardPublisher> shardPublishers = new ArrayList<>();
@@ -129,7 +130,8 @@ class PageSimulation implements PageSource {
                         channel.eventLoop(),
                         index == 0 ? service.getCache() : new PageCache(channel.eventLoop(), 0),
                         new SimpleMeterRegistry(),
-                        witness -> connectToWitness(index, witness)))
+                        witness -> connectToWitness(index, witness),
+                        Runnable::run))
             .toList();
     IntStream.range(0, shardCount).forEach(_ -> addShard());
     boolean isSkewed = random.nextInt(4) == 0;
@@ -455,6 +457,11 @@ class PageSimulation implements PageSource {
   public boolean canServeReads(
       int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
     return servesReads && moves.admitsRequest(shardId, buckets, false);
+  }
+
+  @Override
+  public boolean isDiskBound() {
+    return isDiskBound;
   }
 
   @Override
