@@ -27,6 +27,10 @@ public sealed interface ShardReply {
     return this instanceof NotExecuted refusal && refusal.reason() == Reason.NOT_OWNER;
   }
 
+  default boolean isUnavailable() {
+    return this instanceof NotExecuted refusal && refusal.reason() == Reason.UNAVAILABLE;
+  }
+
   default boolean isStaleCatalog() {
     return this instanceof NotExecuted refusal && refusal.reason() == Reason.STALE_CATALOG;
   }

@@ -28,6 +28,14 @@ final class RequestKinds {
     };
   }
 
+  /** A draining shard can accept such a request, and can be waiting for its transaction's locks. */
+  static boolean mayHoldLocks(ShardRequest request) {
+    return request instanceof ShardRequest.End
+        || request instanceof ShardRequest.Execute execute
+            && execute.transaction() != null
+            && execute.transaction().otherShardCount() > 0;
+  }
+
   static boolean abortsWork(ShardRequest request) {
     return request instanceof ShardRequest.Cancel
         || request instanceof ReleaseCut

@@ -359,6 +359,19 @@ public final class ShardClient implements ShardTransport {
       }
       int usedIndex =
           RequestKinds.continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
+      if (usedIndex == servingAgentIndex || !RequestKinds.mayHoldLocks(request)) {
+        return sendToAgent(usedIndex, request);
+      }
+      // During a drain, other requests' refusals can send each retry of this one to a standby.
+      return sendToAgent(usedIndex, request)
+          .thenCompose(
+              reply ->
+                  reply.isUnavailable() && !isSkipped(servingAgentIndex)
+                      ? sendToAgent(servingAgentIndex, request)
+                      : CompletableFuture.completedFuture(reply));
+    }
+
+    private CompletableFuture<ShardReply> sendToAgent(int usedIndex, ShardRequest request) {
       if (!agents.get(usedIndex).equals(primaryAgent)) {
         triedStandbyIndexes.set(usedIndex);
       }
@@ -471,8 +484,7 @@ public final class ShardClient implements ShardTransport {
         if (completed.commitCounter() != 0) {
           commitCounter.accumulateAndGet(completed.commitCounter(), Math::max);
         }
-      } else if (reply instanceof ShardReply.NotExecuted refusal
-          && refusal.reason() == ShardReply.Reason.UNAVAILABLE) {
+      } else if (reply.isUnavailable()) {
         recordFailure(agents.get(usedIndex));
         agentIndex = (usedIndex + 1) % agents.size();
       }

@@ -25,6 +25,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.protocol.ShardReplyCodec;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -116,6 +117,31 @@ class ShardClientTest {
 
       loop.execute(replySender.get());
       assertThat(reply.get()).isInstanceOf(ShardReply.NotExecuted.class);
+    }
+  }
+
+  @Test
+  void eachRetryOfACommitReachesTheDrainingPrimary() throws Exception {
+    var requestCount = new AtomicInteger();
+    try (RpcServer primary =
+            startServer(
+                peer ->
+                    (_, requestId, _) -> {
+                      requestCount.incrementAndGet();
+                      sendRefusal(peer, requestId);
+                    });
+        RpcServer standby = startServer(ShardClientTest::createRefusingHandler)) {
+      var view =
+          new ClusterView(ClusterClock.createAbsent(), createReplicatedConfig(primary, standby));
+      var client = new ShardClient(loop, view, SECURITY);
+      var commit =
+          new ShardRequest.End(0, ShardRequest.Step.COMMIT_PREPARED, new TransactionId(1, 1), 1);
+
+      // This refusal directs the next request to the standby's agent.
+      loop.submit(() -> client.sendRequest(REQUEST)).get().get();
+      loop.submit(() -> client.sendRequest(commit)).get().get();
+
+      assertThat(requestCount).hasValue(2);
     }
   }
 
