@@ -56,7 +56,8 @@ final class CopyScheduler {
         table.shards().stream()
             .filter(
                 shard ->
-                    shard.nodes().stream().anyMatch(node -> node.agentAddress().host().equals(host)))
+                    shard.nodes().stream()
+                        .anyMatch(node -> node.agentAddress().host().equals(host)))
             .mapToInt(shard -> table.getBuckets(shard.id()).size())
             .sum();
     return CopyBudget.computeTargetUtilization(

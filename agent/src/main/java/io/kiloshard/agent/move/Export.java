@@ -74,7 +74,9 @@ final class Export {
     // On one host, the target's inserts can delay the source's clients.
     return new StreamShares.Sample(
         sourceCount,
-        peers.isOnThisHost(attempt.targetShardId()) ? Math.min(sourceCount, targetCount) : targetCount);
+        peers.isOnThisHost(attempt.targetShardId())
+            ? Math.min(sourceCount, targetCount)
+            : targetCount);
   }
 
   BucketReport.Progress getProgress() {

@@ -28,7 +28,9 @@ final class LatencyLimit {
   private double baselineLateShare;
   private boolean hasOwnBaseline;
 
-  /** The late statements that the baseline has allowed in recent samples, and that did not occur. */
+  /**
+   * The late statements that the baseline has allowed in recent samples, and that did not occur.
+   */
   private double savedLateCount;
 
   private double streamCount;
@@ -73,7 +75,8 @@ final class LatencyLimit {
     double remainingCount = savedLateCount + allowedCount - lateCount;
     boolean isDelayed = remainingCount + MAX_LATE_SHARE * statementCount + IGNORED_LATE_COUNT < 0;
     // The first sample covers the whole time since the last move, and a stall has few statements.
-    double maxSavedCount = usedStreamCount == 0 ? 0 : Math.max(savedLateCount, MAX_SAVED_SAMPLE_COUNT * allowedCount);
+    double maxSavedCount =
+        usedStreamCount == 0 ? 0 : Math.max(savedLateCount, MAX_SAVED_SAMPLE_COUNT * allowedCount);
     savedLateCount = Math.clamp(remainingCount, 0, maxSavedCount);
     if (isDelayed && !wasLastSampleDelayed) {
       streamCount =

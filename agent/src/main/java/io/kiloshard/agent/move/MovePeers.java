@@ -67,7 +67,12 @@ final class MovePeers {
 
   /** Returns the copy streams that the target's host allows each import. */
   double fetchStreamCount(MoveAttempt attempt, double baselineLateShare) {
-    return callAgent(attempt.targetShardId(), GET_STREAM_COUNT, new GetStreamCount(baselineLateShare), Double.class, TIMEOUT);
+    return callAgent(
+        attempt.targetShardId(),
+        GET_STREAM_COUNT,
+        new GetStreamCount(baselineLateShare),
+        Double.class,
+        TIMEOUT);
   }
 
   boolean isOnThisHost(int shardId) {

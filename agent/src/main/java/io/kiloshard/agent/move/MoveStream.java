@@ -69,7 +69,8 @@ final class MoveStream implements ChangeSink<Change> {
         TimeUnit.MILLISECONDS.toNanos(
             runtime.getAgent().getConfig().getInt(Setting.MOVE_CHUNK_MILLIS));
     // Writes may be held, so this copy is not throttled.
-    recopier = new SnapshotCopier(runtime, buckets, new StreamShares(() -> new StreamShares.Sample(1, 1)));
+    recopier =
+        new SnapshotCopier(runtime, buckets, new StreamShares(() -> new StreamShares.Sample(1, 1)));
     String slotName = "kiloshard_move_" + UUID.randomUUID().toString().replace("-", "");
     var stream = new ChangeStream(replication, slotName, "kiloshard_moves");
     try {

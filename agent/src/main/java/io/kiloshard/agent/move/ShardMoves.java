@@ -77,7 +77,9 @@ public final class ShardMoves {
             MovePeers.BeginImport.class,
             request -> shards.apply(request.attempt().targetShardId()).beginImport(request))
         .registerMethod(
-            MovePeers.GET_STREAM_COUNT, MovePeers.GetStreamCount.class, request -> scheduler.getStreamsPerImport(request.baselineLateShare()))
+            MovePeers.GET_STREAM_COUNT,
+            MovePeers.GetStreamCount.class,
+            request -> scheduler.getStreamsPerImport(request.baselineLateShare()))
         .registerMethod(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,
@@ -115,7 +117,9 @@ public final class ShardMoves {
   }
 
   int countImportedBuckets() {
-    return store.getOwnership().imports().stream().mapToInt(attempt -> attempt.buckets().size()).sum();
+    return store.getOwnership().imports().stream()
+        .mapToInt(attempt -> attempt.buckets().size())
+        .sum();
   }
 
   private void start() {

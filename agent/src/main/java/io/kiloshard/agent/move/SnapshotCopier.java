@@ -143,7 +143,8 @@ final class SnapshotCopier {
           writeBatches(moving, BATCH_BYTES, writer, executor);
           // The source has been idle while the batches waited for the target.
           long idleNanos =
-              StreamShares.computeIdleNanos(endNanos - startNanos, shares.awaitSample().sourceCount());
+              StreamShares.computeIdleNanos(
+                  endNanos - startNanos, shares.awaitSample().sourceCount());
           TimeUnit.NANOSECONDS.sleep(endNanos + idleNanos - Environment.getNanos());
         });
     ObsoleteTables.releaseLocks(source, start);

@@ -83,13 +83,18 @@ final class TableChecksums {
       Future<?> targetScan =
           executor.submit(
               () -> {
-                scanTables(readers.target, comparison -> comparison.target, Sample::targetCount, deadlineNanos);
+                scanTables(
+                    readers.target,
+                    comparison -> comparison.target,
+                    Sample::targetCount,
+                    deadlineNanos);
                 // Ends a transaction, which would time out while the source is slower.
                 readers.target.setAutoCommit(true);
                 return true;
               });
       try {
-        scanTables(readers.source, comparison -> comparison.source, Sample::sourceCount, deadlineNanos);
+        scanTables(
+            readers.source, comparison -> comparison.source, Sample::sourceCount, deadlineNanos);
         targetScan.get();
       } finally {
         targetScan.cancel(/* mayInterruptIfRunning= */ true);
@@ -159,7 +164,10 @@ final class TableChecksums {
   }
 
   private void scanTables(
-      Connection connection, Function<Comparison, RunningChecksum> side, ToDoubleFunction<Sample> share, long deadlineNanos)
+      Connection connection,
+      Function<Comparison, RunningChecksum> side,
+      ToDoubleFunction<Sample> share,
+      long deadlineNanos)
       throws SQLException, InterruptedException, ExecutionException {
     for (Comparison comparison : remainingComparisons.values()) {
       RunningChecksum checksum = side.apply(comparison);
@@ -172,9 +180,10 @@ final class TableChecksums {
                     connection,
                     deadlineNanos,
                     elapsedNanos -> {
- ObsoleteTables.releaseLocks(connection, start);
- StreamShares.sleepAfterStatement(elapsedNanos, share.applyAsDouble(shares.awaitSample()));
-}));
+                      ObsoleteTables.releaseLocks(connection, start);
+                      StreamShares.sleepAfterStatement(
+                          elapsedNanos, share.applyAsDouble(shares.awaitSample()));
+                    }));
         if (Environment.getNanos() - deadlineNanos >= 0) {
           return;
         }

@@ -4,9 +4,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
 /**
- * Detects that a transaction of a draining shard waits for a lock on another shard, whose holder the
- * drain has probably refused. Those queued behind that transaction would be blocked in turn, so the
- * drain admits cross-shard transactions until all that were open have ended.
+ * Detects that a transaction of a draining shard waits for a lock on another shard, whose holder
+ * the drain has probably refused. Those queued behind that transaction would be blocked in turn, so
+ * the drain admits cross-shard transactions until all that were open have ended.
  */
 final class BlockedTransactions {
   /** A poll takes a round of the event loop, so a slow machine's backlog does not look stalled. */

@@ -98,7 +98,8 @@ public final class Drain {
         return false;
       }
       // A session-level lock counts as a transaction that never ends.
-      if (!ignoresSessionLocks && blocked.recordPoll(Environment.getNanos(), progress.getTransactionCount())
+      if (!ignoresSessionLocks
+              && blocked.recordPoll(Environment.getNanos(), progress.getTransactionCount())
           || progress.advancesLimit(Environment.getNanos())) {
         long nowMillis = Environment.getEpochMillis();
         updateAll(executor -> executor.setMaxStartMillis(nowMillis));
@@ -114,7 +115,8 @@ public final class Drain {
 
   /** A lock waiter that is idle on one of the shards waits on another shard. */
   private boolean hasBlockedTransaction() {
-    List<TransactionId> waiterIds = shards.getFirst().getService(LockWaiters.class).fetchWaiterIds();
+    List<TransactionId> waiterIds =
+        shards.getFirst().getService(LockWaiters.class).fetchWaiterIds();
     return !testAll(
         executor ->
             waiterIds.stream()

@@ -9,8 +9,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class DrainProgress {
   /**
-   * An admitted transaction can depend on a refused one without being in {@link BlockedTransactions}, so the limit advances. The
-   * interval doubles, or transactions that outlast it would overlap forever.
+   * An admitted transaction can depend on a refused one without being in {@link
+   * BlockedTransactions}, so the limit advances. The interval doubles, or transactions that outlast
+   * it would overlap forever.
    */
   private static final long LIMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

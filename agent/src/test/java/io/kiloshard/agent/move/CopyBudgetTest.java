@@ -146,7 +146,8 @@ class CopyBudgetTest {
 
   @Test
   void ignoresTheCpusWithATargetOfOne() {
-    var unlimited = new CopyBudget(() -> 1, () -> 1, new LatencyLimit(() -> counts), () -> nowNanos);
+    var unlimited =
+        new CopyBudget(() -> 1, () -> 1, new LatencyLimit(() -> counts), () -> nowNanos);
 
     assertThat(unlimited.getStreamCount()).isEqualTo(CopyBudget.MAX_STREAM_COUNT);
   }

@@ -64,12 +64,16 @@ class DrainTest extends AgentFixture {
         TestProxy client = agent.connectProxy()) {
       client.queryId = QueryIds.createSessionId();
       Future<Boolean> isIdle = executor.submit(drain::waitUntilIdle);
-      waitUntil("the drain refuses transactions", () -> !tryTransaction(client, beginTransaction(0), "SELECT 1"));
+      waitUntil(
+          "the drain refuses transactions",
+          () -> !tryTransaction(client, beginTransaction(0), "SELECT 1"));
 
       // The timer alone admits new transactions three times before the timeout.
       for (int count = 0; count < 8; count++) {
         Participation later = beginTransaction(1);
-        waitUntil("the drain admits it", () -> tryTransaction(client, later, "SELECT pg_sleep(0.002)") || isIdle.isDone());
+        waitUntil(
+            "the drain admits it",
+            () -> tryTransaction(client, later, "SELECT pg_sleep(0.002)") || isIdle.isDone());
       }
       proxy.runStep(blocked, Step.ROLLBACK);
 

@@ -80,7 +80,10 @@ final class AdminJob implements AutoCloseable {
         int pendingCount = status.plan().targetsByBucket().size();
         totalCount = Math.max(totalCount, pendingCount);
         // A finished move is no longer in the status.
-        status.moves().forEach(move -> rowCountsByBuckets.merge(move.buckets(), move.copiedRowCount(), Math::max));
+        status
+            .moves()
+            .forEach(
+                move -> rowCountsByBuckets.merge(move.buckets(), move.copiedRowCount(), Math::max));
         long copiedRowCount = rowCountsByBuckets.values().stream().mapToLong(Long::longValue).sum();
         boolean complete = status.current() && isComplete.test(status);
         if (totalCount > 0 || !complete) {

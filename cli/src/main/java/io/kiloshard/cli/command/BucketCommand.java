@@ -34,7 +34,9 @@ final class BucketCommand {
             "another request replaced the move of bucket " + bucket + " to " + target);
       }
       boolean isPinned = finalStatus.plan().pinnedBuckets().contains(bucket);
-      options.getOutput().printf("bucket %d is on %s%s%n", bucket, target, isPinned ? ", and pinned" : "");
+      options
+          .getOutput()
+          .printf("bucket %d is on %s%s%n", bucket, target, isPinned ? ", and pinned" : "");
     }
   }
 

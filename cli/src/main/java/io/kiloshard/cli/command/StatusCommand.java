@@ -288,7 +288,9 @@ final class StatusCommand implements Callable<Integer> {
                 shard ->
                     shard.buckets().stream()
                         .filter(status.plan().pinnedBuckets()::contains)
-                        .map(bucket -> List.<Object>of(bucket, shard.name(), shard.buckets().size())))
+                        .map(
+                            bucket ->
+                                List.<Object>of(bucket, shard.name(), shard.buckets().size())))
             .toList(),
         row -> row);
     TextTable.printTable(

@@ -110,7 +110,8 @@ public final class AdminService {
               "%s has the pinned buckets %s; run 'bucket move' or 'bucket unpin' for them first"
                   .formatted(request.name(), pinnedBuckets));
           checkRequest(
-              table.getBuckets(shard.id()).isEmpty() || !plan.listBalancedShardIds(changed).isEmpty(),
+              table.getBuckets(shard.id()).isEmpty()
+                  || !plan.listBalancedShardIds(changed).isEmpty(),
               "all other active shards have only pinned buckets; run 'shard add' or 'bucket unpin' first");
           return changed;
         });

@@ -52,7 +52,10 @@ final class CountBalancer {
     return new CountBalancer(table, plan).planMoves();
   }
 
-  /** Each shard keeps its pinned and then its lowest buckets, so bucket 0 and its unsharded tables move last. */
+  /**
+   * Each shard keeps its pinned and then its lowest buckets, so bucket 0 and its unsharded tables
+   * move last.
+   */
   private Map<Integer, Integer> planMoves() {
     if (quotas.isEmpty()) {
       return Map.of();

@@ -37,7 +37,8 @@ public record MovePlan(
 
   public MovePlan {
     Json.checkFormatVersion("the move plan", formatVersion, 1, FORMAT_VERSION);
-    pinnedBuckets = formatVersion == 1 ? Set.of() : Collections.unmodifiableSet(new TreeSet<>(pinnedBuckets));
+    pinnedBuckets =
+        formatVersion == 1 ? Set.of() : Collections.unmodifiableSet(new TreeSet<>(pinnedBuckets));
     formatVersion = FORMAT_VERSION;
     targetsByBucket = Map.copyOf(targetsByBucket);
   }
@@ -95,7 +96,13 @@ public record MovePlan(
       buckets.remove(bucket);
     }
     return new MovePlan(
-        formatVersion, targetsByBucket, buckets, rebalanceRequested, paused, maxRowsPerSecond, cancelCount);
+        formatVersion,
+        targetsByBucket,
+        buckets,
+        rebalanceRequested,
+        paused,
+        maxRowsPerSecond,
+        cancelCount);
   }
 
   public MovePlan withMoves(Map<Integer, Integer> additionalTargets) {
@@ -113,7 +120,13 @@ public record MovePlan(
 
   public MovePlan withRebalanceRequested(boolean requested) {
     return new MovePlan(
-        formatVersion, targetsByBucket, pinnedBuckets, requested, paused, maxRowsPerSecond, cancelCount);
+        formatVersion,
+        targetsByBucket,
+        pinnedBuckets,
+        requested,
+        paused,
+        maxRowsPerSecond,
+        cancelCount);
   }
 
   public MovePlan withPaused(boolean newPaused) {
@@ -129,15 +142,28 @@ public record MovePlan(
 
   public MovePlan withMaxRowsPerSecond(int rate) {
     return new MovePlan(
-        formatVersion, targetsByBucket, pinnedBuckets, rebalanceRequested, paused, rate, cancelCount);
+        formatVersion,
+        targetsByBucket,
+        pinnedBuckets,
+        rebalanceRequested,
+        paused,
+        rate,
+        cancelCount);
   }
 
   public MovePlan asCancelled() {
-    return new MovePlan(formatVersion, Map.of(), pinnedBuckets, false, paused, maxRowsPerSecond, cancelCount + 1);
+    return new MovePlan(
+        formatVersion, Map.of(), pinnedBuckets, false, paused, maxRowsPerSecond, cancelCount + 1);
   }
 
   private MovePlan withTargets(Map<Integer, Integer> targets) {
     return new MovePlan(
-        formatVersion, targets, pinnedBuckets, rebalanceRequested, paused, maxRowsPerSecond, cancelCount);
+        formatVersion,
+        targets,
+        pinnedBuckets,
+        rebalanceRequested,
+        paused,
+        maxRowsPerSecond,
+        cancelCount);
   }
 }

@@ -75,7 +75,8 @@ class PlacementPlannerTest {
 
     Placement placement = new PlacementPlanner(initial, plan, load).planRebalance(criterion);
 
-    assertThat(placement.targetsByBucket().keySet()).doesNotContainAnyElementsOf(plan.pinnedBuckets());
+    assertThat(placement.targetsByBucket().keySet())
+        .doesNotContainAnyElementsOf(plan.pinnedBuckets());
     assertThat(placement.targetsByBucket()).doesNotContainValue(dedicatedId);
     int[] owners = plan.withMoves(placement.targetsByBucket()).computeFinalOwners(initial);
     var totals = new HashMap<Integer, Double>();
@@ -96,7 +97,10 @@ class PlacementPlannerTest {
       plan = plan.withPin(bucket, true);
     }
 
-    assertThat(new PlacementPlanner(table, plan, ClusterLoad.NONE).planRebalance(null).targetsByBucket())
+    assertThat(
+            new PlacementPlanner(table, plan, ClusterLoad.NONE)
+                .planRebalance(null)
+                .targetsByBucket())
         .hasSize(424)
         .doesNotContainKey(424);
   }
