@@ -39,7 +39,8 @@ final class MergeCommand implements Callable<Integer> {
       RunRecord record = RunRecord.readFile(file);
       if (totals != null) {
         record.setTotals(
-            TotalsCommand.readTotals(totals.beforeFile), TotalsCommand.readTotals(totals.afterFile));
+            TotalsCommand.readTotals(totals.beforeFile),
+            TotalsCommand.readTotals(totals.afterFile));
       }
       records.add(record);
     }
