@@ -1,5 +1,7 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.activity.ActivityReporter;
+import io.kiloshard.agent.activity.HealthMetrics;
 import io.kiloshard.agent.backup.ArchiveService;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
@@ -24,6 +26,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.TimeSlice;
 import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
@@ -145,6 +148,8 @@ public final class AgentServer implements AutoCloseable {
     closeActions.add(CapacityProbe.install(context)::interrupt);
     closeActions.add(MachineReporter.install(context));
     OldTransactionReporter.install(context);
+    ActivityReporter.install(context);
+    HealthMetrics.install(context);
     ArchiveService.install(context);
     ChangeLogService.install(context);
 
@@ -156,11 +161,23 @@ public final class AgentServer implements AutoCloseable {
     return Objects.requireNonNull(loops.get(loop));
   }
 
+  private @Nullable EventLoopGroup startSocketLoops() {
+    int threadCount = context.getConfig().getInt(Setting.AGENT_SOCKET_THREADS);
+    if (threadCount == 0) {
+      return null;
+    }
+    EventLoopGroup socketLoops = Transport.createEventLoopGroup("socket", threadCount);
+    socketLoops.forEach(loop -> loop.execute(TimeSlice::shortenForCurrentThread));
+    closeActions.add(() -> Transport.stopEventLoopGroup(socketLoops));
+    return socketLoops;
+  }
+
   private void startServing() {
     NodeConfig node = context.getConfig().getNode(context.getName());
     server =
         RpcServer.start(
             context.getEventLoops(),
+            startSocketLoops(),
             node.getListenAddress(node.rpcPort()),
             RpcSecurity.from(context.getConfig()),
             context.getControlMethods(),

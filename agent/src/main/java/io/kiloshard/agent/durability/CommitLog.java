@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kiloshard.agent.durability.CommitLogRecord.Entry;
+import io.kiloshard.core.cpu.TimeSlice;
 import io.kiloshard.core.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,6 +68,8 @@ final class CommitLog implements AutoCloseable {
 
   CommitLog(Path directory) {
     this.directory = directory;
+    // Each record wakes the writer several times, and it would wait behind a backend each time.
+    writer.execute(TimeSlice::shortenForCurrentThread);
     try {
       commitsByShardId.putAll(ShardRecordFiles.readFiles(directory));
       replayFiles();
