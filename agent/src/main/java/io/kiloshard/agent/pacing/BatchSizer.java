@@ -3,10 +3,6 @@ package io.kiloshard.agent.pacing;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,18 +21,12 @@ public final class BatchSizer {
 
   private static final double DISK_MILLIS_PER_BATCH = 1;
 
-  /** PostgreSQL also counts the blocks that it copies from the operating system's cache. */
-  private static final double COPY_MILLIS_PER_BLOCK = 0.01;
-
   /** Less than this in a sample is a few catalog reads, or a backend that lost its CPU. */
   private static final double MIN_DISK_MILLIS = 100;
 
   private static final int CACHED_CONCURRENCY = 6;
   private static final int SMALL_BATCH_CONCURRENCY = 12;
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
-
-  /** PostgreSQL's cumulative statistics of the shard's database. */
-  record BlockReads(long blockCount, double readMillis) {}
 
   private volatile int batchSize = MAX_BATCH_SIZE;
   private volatile boolean isDiskBound;
@@ -51,7 +41,7 @@ public final class BatchSizer {
         () -> {
           long statementCount = metrics.getStatementCount();
           if (statementCount > sizer.previousStatementCount) {
-            sizer.recordSample(runtime.withConnection(BatchSizer::queryBlockReads), statementCount);
+            sizer.recordSample(runtime.withConnection(BlockReads::queryStatistics), statementCount);
           }
         };
     runtime.startThread("batch-sizer", new PeriodicTask(SAMPLE_INTERVAL, sampleShard));
@@ -85,16 +75,11 @@ public final class BatchSizer {
     return batchSize == MAX_BATCH_SIZE ? CACHED_CONCURRENCY : SMALL_BATCH_CONCURRENCY;
   }
 
-  /** Both arguments are cumulative. Statistics that were reset count as no reads. */
+  /** Both arguments are cumulative. */
   void recordSample(BlockReads reads, long statementCount) {
-    double diskMillis =
-        previousReads == null || reads.blockCount() < previousReads.blockCount()
-            ? 0
-            : reads.readMillis()
-                - previousReads.readMillis()
-                - (reads.blockCount() - previousReads.blockCount()) * COPY_MILLIS_PER_BLOCK;
+    double diskMillis = previousReads == null ? 0 : reads.computeDiskMillisSince(previousReads);
     double size =
-        DISK_MILLIS_PER_BATCH * (statementCount - previousStatementCount) / Math.max(0, diskMillis);
+        DISK_MILLIS_PER_BATCH * (statementCount - previousStatementCount) / diskMillis;
     boolean isDiskBoundSample =
         diskMillis >= MIN_DISK_MILLIS && size < (isDiskBound ? 2 * MIN_BATCH_SIZE : MIN_BATCH_SIZE);
     // A long statement reports all its reads when it ends, so one sample proves nothing.
@@ -104,15 +89,5 @@ public final class BatchSizer {
         isDiskBound ? MAX_BATCH_SIZE : (int) Math.clamp(size, MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     previousReads = reads;
     previousStatementCount = statementCount;
-  }
-
-  private static BlockReads queryBlockReads(Connection connection) throws SQLException {
-    String sql =
-        "SELECT blks_read, blk_read_time FROM pg_stat_database WHERE datname = current_database()";
-    try (Statement statement = connection.createStatement();
-        ResultSet row = statement.executeQuery(sql)) {
-      row.next();
-      return new BlockReads(row.getLong(1), row.getDouble(2));
-    }
   }
 }

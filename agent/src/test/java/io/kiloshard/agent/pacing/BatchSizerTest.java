@@ -2,12 +2,11 @@ package io.kiloshard.agent.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.agent.pacing.BatchSizer.BlockReads;
 import org.junit.jupiter.api.Test;
 
 class BatchSizerTest {
   private final BatchSizer sizer = new BatchSizer();
-  private BlockReads reads = new BlockReads(1_000_000, 90_000);
+  private BlockReads reads = new BlockReads(1_000_000, 90_000, Double.NaN);
   private long statementCount;
 
   @Test
@@ -26,7 +25,7 @@ class BatchSizerTest {
         .as("a scan of the operating system's cache")
         .isEqualTo(BatchSizer.MAX_BATCH_SIZE);
 
-    reads = new BlockReads(0, 0);
+    reads = new BlockReads(0, 0, Double.NaN);
     recordSample(1_000, 0, 0);
     assertThat(sizer.getBatchSize()).as("statistics reset").isEqualTo(BatchSizer.MAX_BATCH_SIZE);
   }
@@ -52,9 +51,19 @@ class BatchSizerTest {
     }
   }
 
+  @Test
+  void readTimeWithoutDeviceReadsChangesNothing() {
+    reads = new BlockReads(0, 0, 5_000);
+    for (int index = 0; index < 4; index++) {
+      recordSample(4_000, 4_000, 1_500);
+      assertThat(sizer.isDiskBound()).isFalse();
+      assertThat(sizer.getBatchSize()).isEqualTo(BatchSizer.MAX_BATCH_SIZE);
+    }
+  }
+
   private void recordSample(long addedStatementCount, long blockCount, double readMillis) {
     statementCount += addedStatementCount;
-    reads = new BlockReads(reads.blockCount() + blockCount, reads.readMillis() + readMillis);
+    reads = new BlockReads(reads.blockCount() + blockCount, reads.readMillis() + readMillis, reads.deviceMillis());
     sizer.recordSample(reads, statementCount);
   }
 }

@@ -45,6 +45,13 @@ class DiskBoundShardTest {
             """
             CREATE VIEW pg_catalog.pg_stat_database AS SELECT current_database() AS datname,
               0 AS blks_read, extract(epoch FROM now()) * 10000 AS blk_read_time
+            """,
+            "ALTER FUNCTION pg_read_file(text, bigint, bigint, boolean) RENAME TO pg_read_real_file",
+            """
+            CREATE FUNCTION pg_catalog.pg_read_file(text, bigint, bigint, boolean) RETURNS text
+            RETURN CASE $1 WHEN '/proc/diskstats'
+              THEN format(E'   8    0 sda 1 2 3 %s 5 6\\n', (extract(epoch FROM now()) * 10000)::bigint)
+              ELSE pg_read_real_file($1, $2, $3, $4) END
             """);
       }
     }
