@@ -78,8 +78,7 @@ public final class BatchSizer {
   /** Both arguments are cumulative. */
   void recordSample(BlockReads reads, long statementCount) {
     double diskMillis = previousReads == null ? 0 : reads.computeDiskMillisSince(previousReads);
-    double size =
-        DISK_MILLIS_PER_BATCH * (statementCount - previousStatementCount) / diskMillis;
+    double size = DISK_MILLIS_PER_BATCH * (statementCount - previousStatementCount) / diskMillis;
     boolean isDiskBoundSample =
         diskMillis >= MIN_DISK_MILLIS && size < (isDiskBound ? 2 * MIN_BATCH_SIZE : MIN_BATCH_SIZE);
     // A long statement reports all its reads when it ends, so one sample proves nothing.

@@ -63,7 +63,9 @@ class BatchSizerTest {
 
   private void recordSample(long addedStatementCount, long blockCount, double readMillis) {
     statementCount += addedStatementCount;
-    reads = new BlockReads(reads.blockCount() + blockCount, reads.readMillis() + readMillis, reads.deviceMillis());
+    reads =
+        new BlockReads(
+            reads.blockCount() + blockCount, reads.readMillis() + readMillis, reads.deviceMillis());
     sizer.recordSample(reads, statementCount);
   }
 }
