@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.health.ListingPlacement;
@@ -46,6 +47,15 @@ final class AgentNetwork implements SubscriberNetwork {
   @Override
   public List<LoopAddress> listAgents(int shardId) {
     return agent.getRoutingTable().findShard(shardId).map(this::listOwners).orElse(List.of());
+  }
+
+  @Override
+  public @Nullable LoopAddress findPrimaryAgent(int shardId) {
+    return agent
+        .getRoutingTable()
+        .findShard(shardId)
+        .map(shard -> LoopAddress.of(shard.getPrimaryNode(), shardId, agent.getEventLoops().size()))
+        .orElse(null);
   }
 
   @Override

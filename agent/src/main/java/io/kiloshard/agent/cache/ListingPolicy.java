@@ -18,7 +18,10 @@ public record ListingPolicy(
   static final int MAX_REFILLS_PER_SHARD = 128;
 
   /** All pages of a listing wait for its refresh, whose cost is proportional to the depth. */
-  private static final int MAX_SHARED_ROW_COUNT = 16_384;
+  static final int MAX_REFRESHED_ROW_COUNT = 16_384;
+
+  /** Rows beyond the limits above come only from inserts, and cost no query. */
+  private static final int MAX_SHARED_ROWS_PER_SHARD = 2048;
 
   static final ListingPolicy LOCAL =
       new ListingPolicy(0, MAX_READ_ROW_COUNT, MAX_REFILLS_PER_SHARD, false);
@@ -28,7 +31,7 @@ public record ListingPolicy(
     int scale = Math.min(shardCount, 64);
     return new ListingPolicy(
         4 * scale,
-        Math.min(MAX_READ_ROW_COUNT * scale, MAX_SHARED_ROW_COUNT),
+        MAX_SHARED_ROWS_PER_SHARD * scale,
         Math.max(MAX_REFILLS_PER_SHARD / Math.clamp(cacheCount, 1, shardCount), 4),
         true);
   }

@@ -120,7 +120,7 @@ final class PageRead {
                 queries.fetchedRowCount,
                 getCrossShardAgeNanos(),
                 indexRead == null ? List.of() : indexRead.listQueriedShardIds(),
-                measureCommitAgeNanos());
+                measureCommitAgeNanos(), /* relayCount= */ 0);
           }
           return queries.refusal != null
               ? queries.refusal
@@ -309,7 +309,9 @@ final class PageRead {
     if (!isCovered && (!isDepthKnown || end > MAX_READ_ROW_COUNT)) {
       if (found != null) {
         // Inserts push a busy partition's cursors deeper, so the rows that they displace are kept.
-        found.maxRowCount = Math.min(found.maxRowCount * 2, policy.maxRowCount());
+        if (found.maxRowCount <= MAX_REFRESHED_ROW_COUNT / 2 || cache.mayDoubleSize(found)) {
+          found.maxRowCount = Math.min(found.maxRowCount * 2, policy.maxRowCount());
+        }
         if (snapshot != null && computeDeepRowCount(found) >= 2 * snapshot.rows().getRowCount()) {
           // Otherwise each such page queries all shards until inserts have refilled the listing.
           return readAllShards(found, MAX_READ_ROW_COUNT)

@@ -60,17 +60,18 @@ public final class SharedPageLoop {
 
   /** {@code replySink} also gets the newest timestamp that other agents have revealed. */
   public void readPage(
-      PageSource connection, ShardRequest.ReadPage request, ObjLongConsumer<ShardReply> replySink) {
+      PageSource connection, ShardRequest.ReadSharedPage request, ObjLongConsumer<ShardReply> replySink) {
+    var origin = new Origin(this, connection);
+    Consumer<ShardReply> cacheSink =
+        reply -> {
+          long timestamp = network.getRevealedTimestamp();
+          runOnLoop(shardLoop, () -> replySink.accept(reply, timestamp));
+        };
     runOnLoop(
         cacheLoop,
-        () ->
-            service.readPage(
-                new Origin(this, connection),
-                request,
-                reply -> {
-                  long timestamp = network.getRevealedTimestamp();
-                  runOnLoop(shardLoop, () -> replySink.accept(reply, timestamp));
-                }));
+        request.cachingShardId() == request.shardId()
+            ? () -> service.readPage(origin, request.page(), cacheSink)
+            : () -> service.relayPage(origin, request.cachingShardId(), request.page(), cacheSink));
   }
 
   /** Cancels the reads from {@code connection} whose query ID passes {@code queryIdFilter}. */

@@ -117,7 +117,11 @@ final class SharedPageRead implements PageSource {
 
   /** Returns the request for the buckets that leases cover, each assigned to its leased shard. */
   ReadPage createLeasedRequest(long nowNanos) {
-    ShardGroup group = findLeasedGroup(nowNanos);
+    return createRequest(findLeasedGroup(nowNanos));
+  }
+
+  /** Returns the request for {@code group}, with {@link #forwardedQueryId}. */
+  ReadPage createRequest(ShardGroup group) {
     return new ReadPage(
         group,
         request.call(),

@@ -48,6 +48,8 @@ final class SharedPageService {
   private final PageService pages;
   private final ChangeSubscriber subscriber;
   private final SubscriberNetwork network;
+  private final PageRelay relay;
+  private final PageRate rate;
   private final Map<Long, SharedPageRead> readsByQueryId = new HashMap<>();
   private final Map<Integer, Lapse> lapsesByShard = new HashMap<>();
   private List<SharedPageRead> waitingReads = new ArrayList<>();
@@ -64,6 +66,10 @@ final class SharedPageService {
     this.network = network;
     pages = new PageService(loop, maxCacheBytes, registry, "kiloshard.shared.page");
     subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::handleNewLease);
+    relay = new PageRelay(loop, network);
+    rate = new PageRate(loop.ticker().nanoTime());
+    FunctionCounter.builder("kiloshard.shared.page.relayed.pages", relay, PageRelay::getPageCount)
+        .register(registry);
     FunctionCounter.builder(
             "kiloshard.shared.page.change.batches", subscriber, ChangeSubscriber::getBatchCount)
         .register(registry);
@@ -75,15 +81,35 @@ final class SharedPageService {
   }
 
   void readPage(PageOrigin origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
-    var read =
-        new SharedPageRead(
-            subscriber, origin, request, ++lastQueryId, loop.ticker().nanoTime(), replySink);
-    readsByQueryId.put(lastQueryId, read);
+    int relayCount = rate.recordPage(loop.ticker().nanoTime());
+    SharedPageRead read =
+        registerRead(
+            origin,
+            request,
+            relayCount == 0 ? replySink : reply -> replySink.accept(reply instanceof ShardReply.Page page ? page.withRelayCount(relayCount) : reply));
     PageCall.Lookup lookup = request.call().lookup();
     if (lookup != null && request.call().indexLookup() == null) {
       network.recordLoad(lookup.partitionHash());
     }
     startOrEnqueueRead(read);
+  }
+
+  /** Forwards {@code request} to the agent of {@code cachingShardId}. */
+  void relayPage(
+      PageOrigin origin, int cachingShardId, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+    SharedPageRead read = registerRead(origin, request, replySink);
+    relay.forwardPage(
+        new ShardRequest.ReadSharedPage(cachingShardId, cachingShardId, read.createRequest(request.group())),
+        reply -> sendReply(read, reply));
+  }
+
+  private SharedPageRead registerRead(
+      PageOrigin origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+    var read =
+        new SharedPageRead(
+            subscriber, origin, request, ++lastQueryId, loop.ticker().nanoTime(), replySink);
+    readsByQueryId.put(lastQueryId, read);
+    return read;
   }
 
   /** Cancels the reads from {@code origin} whose proxy's query ID passes {@code queryIdFilter}. */
@@ -247,6 +273,6 @@ final class SharedPageService {
   /** The proxy rejects a page during which a cross-shard write may have ended. */
   private static ShardReply markRejected(ShardReply.Page page) {
     return new ShardReply.Page(
-        page.rows(), page.fetchedRowCount(), 0, page.queriedShardIds(), page.commitAgeNanos());
+        page.rows(), page.fetchedRowCount(), 0, page.queriedShardIds(), page.commitAgeNanos(), page.relayCount());
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.routing.LoopAddress;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +9,8 @@ import java.util.Set;
 interface SubscriberNetwork extends AgentConnector {
   /** Returns the agents of the shard's primary and standbys, or none if the shard is unknown. */
   List<LoopAddress> listAgents(int shardId);
+
+  @Nullable LoopAddress findPrimaryAgent(int shardId);
 
   Set<LoopAddress> listAllAgents();
 

@@ -133,7 +133,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
       case ShardRequest.ReadSharedPage read ->
           sharedPages.readPage(
               this,
-              read.page(),
+              read,
               (reply, timestamp) ->
                   replySink.sendReply(reply, Math.max(timestamp, clock.getCachedTimestamp())));
       case ShardRequest.Cancel cancel -> {

@@ -185,6 +185,11 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   }
 
   @Override
+  public LoopAddress findPrimaryAgent(int shardId) {
+    return shardId < shardPublishers.size() ? listAgents(shardId).getFirst() : null;
+  }
+
+  @Override
   public boolean ownsShard(int shardId) {
     return false;
   }

@@ -29,6 +29,13 @@ public final class ListingPlacement {
         };
   }
 
+  /** Returns the bucket whose owner is relay {@code relayIndex} for {@code cachingShardId}. */
+  public static int findRelayBucket(
+      RoutingTable routing, SlowMachines machines, int cachingShardId, int relayIndex) {
+    return findCachingBucket(
+        routing, machines, Buckets.hashInteger(-1L - (long) relayIndex * Buckets.COUNT - cachingShardId));
+  }
+
   /**
    * Returns the bucket whose owner caches the listings of {@code homeBucket}. Those of a slow agent
    * spread over the healthy ones, and no other listing moves.

@@ -144,14 +144,19 @@ public sealed interface ShardReply {
    *     parts
    * @param queriedShardIds the shards that a page from a global index has read, or else empty
    * @param commitAgeNanos as in {@link Completed}
+   * @param relayCount the number of agents through which a busy caching agent asks for its pages
    */
   record Page(
       RowBatch rows,
       int fetchedRowCount,
       long crossShardAgeNanos,
       List<Integer> queriedShardIds,
-      long commitAgeNanos)
-      implements ShardReply {}
+      long commitAgeNanos, int relayCount)
+      implements ShardReply {
+    public Page withRelayCount(int count) {
+      return new Page(rows, fetchedRowCount, crossShardAgeNanos, queriedShardIds, commitAgeNanos, count);
+    }
+  }
 
   /**
    * The agent has no page, so each shard must be asked by itself.

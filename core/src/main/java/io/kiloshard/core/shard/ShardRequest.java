@@ -173,8 +173,10 @@ public sealed interface ShardRequest {
   /**
    * Asks the agent of {@code shardId} for a cacheable page over the shards of all agents. The reply
    * is that of {@link ReadPage}.
+   *
+   * @param cachingShardId if not {@code shardId}, the agent forwards the request to that shard's
    */
-  record ReadSharedPage(int shardId, ReadPage page) implements ShardRequest {}
+  record ReadSharedPage(int shardId, int cachingShardId, ReadPage page) implements ShardRequest {}
 
   /** Parses and describes a statement, inside the transaction if one is given. */
   record Describe(

@@ -56,6 +56,10 @@ public final class AgentPageReader {
   private final boolean spansShards;
   private long startNanos;
   private TimeInterval startTime = TimeInterval.UNKNOWN;
+
+  /** A later attempt uses no relay, which may be the reason for it. */
+  private boolean isFirstAttempt;
+
   private boolean isUnordered;
 
   private BucketSet unavailableBuckets = BucketSet.EMPTY;
@@ -90,6 +94,7 @@ public final class AgentPageReader {
    */
   private CompletableFuture<Optional<RowBatch>> runAttempt(
       BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber, int probeCount) {
+    isFirstAttempt = attemptNumber == 1 && probeCount == 0;
     if (isShared) {
       dispatcher.overloadCheck.checkSlowShard(findCachingShard(view.getRouting()));
     } else {
@@ -174,16 +179,40 @@ public final class AgentPageReader {
           ShardRequest.ReadPage page =
               dispatcher.createPageRequest(group, call, rowCount, startTime);
           ShardRequest request =
-              isShared ? new ShardRequest.ReadSharedPage(findCachingShard(routing), page) : page;
+              isShared ? createSharedRequest(routing, page) : page;
           return dispatcher
               .sendPageRequest(group, request)
               .thenApply(
-                  reply ->
-                      new ShardResult(
+                  reply -> {
+                    if (request instanceof ShardRequest.ReadSharedPage shared && reply instanceof ShardReply.Page rows) {
+                      getRelayChooser().recordPage(shared.cachingShardId(), rows.relayCount());
+                    }
+                    return new ShardResult(
                           request.shardId(),
                           group.getBuckets(),
-                          Result.ofRows(acceptReply(group, reply))));
+                          Result.ofRows(acceptReply(group, reply)));});
         });
+  }
+
+  private ShardRequest createSharedRequest(RoutingIndex routing, ShardRequest.ReadPage page) {
+    int cachingShardId = findCachingShard(routing);
+    int relayIndex =
+        isFirstAttempt
+            ? getRelayChooser().chooseRelay(cachingShardId, page.group().getAssignments().size())
+            : RelayChooser.NO_RELAY;
+    int shardId =
+        relayIndex == RelayChooser.NO_RELAY
+            ? cachingShardId
+            : routing.getOwner(
+                ListingPlacement.findRelayBucket(
+                    view.getRoutingTable(), view.getSlowMachines(), cachingShardId, relayIndex));
+    return new ShardRequest.ReadSharedPage(shardId, cachingShardId, page);
+  }
+
+  private RelayChooser getRelayChooser() {
+    return dispatcher
+        .getClient()
+        .getService(RelayChooser.class, client -> new RelayChooser(client.getView().proxyLoopCount));
   }
 
   private int findCachingShard(RoutingIndex routing) {
