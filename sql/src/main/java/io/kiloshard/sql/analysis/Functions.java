@@ -15,6 +15,11 @@ public final class Functions {
   /** The transaction-local setting in which an UPDATE passes a row's old keys to RETURNING. */
   public static final String OLD_KEYS_SETTING = "kiloshard.old_keys";
 
+  /**
+   * The function of schema kiloshard that tells an upsert's inserted rows from its updated ones.
+   */
+  public static final String IS_INSERTED_ROW = "is_inserted_row";
+
   private static final Pattern AGGREGATES =
       Pattern.compile(
           "any_value|avg|bit_(and|or|xor)|bool_(and|or)|corr|count|covar_(pop|samp)|every|max|min"
@@ -56,7 +61,7 @@ public final class Functions {
   private static final Pattern SESSION_STATE =
       Pattern.compile(
           "set_config|setseed|currval|lastval|pg_notify|pg_(try_)?advisory_(un)?lock\\w*"
-              + "|pg_(cancel|terminate)_backend|pg_logical_emit_message|pg_export_snapshot|set_limit|isn_weak");
+              + "|pg_(cancel|terminate)_backend|pg_stat_statements_reset|pg_logical_emit_message|pg_export_snapshot|set_limit|isn_weak");
 
   /** These reach rows that the planner cannot see, or store data that no move would copy. */
   private static final Pattern HIDDEN_ACCESS =
