@@ -200,8 +200,9 @@ public final class CommitObserver {
       if (transaction.changesCatalog && hasOutdatedPlan(transaction)) {
         invalidateShard();
       }
-      long startNanos = Objects.requireNonNullElse(transaction.commitStartNanos, getNanos());
-      transaction.changes.forEach(change -> applyChange(change, startNanos));
+      for (Change change : transaction.changes) {
+        applyChange(change, transaction.findCommitOrder(change, getNanos()));
+      }
       transaction.commitMarks.forEach(publisher::removePendingWrite);
       transaction.lockMarks.values().forEach(publisher::removePendingWrite);
       transaction.lockMarks.keySet().forEach(schemaLocks::removeLock);
@@ -257,11 +258,11 @@ public final class CommitObserver {
 
   /** No reply waits for a commit with pending writes, so its changes count before it ends. */
   private void recordCommitStart(ObservedTransaction transaction) {
-    if (transaction.commitStartNanos != null) {
+    if (transaction.commitOrder != null) {
       return;
     }
     long nowNanos = getNanos();
-    transaction.commitStartNanos = nowNanos;
+    transaction.commitOrder = new CommitOrder(nowNanos, cache.getClock(), CommitOrder.NO_TIMESTAMP);
     if (transaction.changesAnyTable
         || !transaction.inheritedTables.isEmpty()
         || hasOutdatedPlan(transaction)) {
@@ -298,13 +299,9 @@ public final class CommitObserver {
     BucketSet buckets = request.buckets().isEmpty() ? BucketSet.ALL : request.buckets();
     long keyHash = request.buckets().isEmpty() ? ShardCall.ANY_KEY : request.call().keyHash();
     if (request.transaction() == null) {
-      // A write that reads other rows can depend on commits that began after its arrival.
-      long startNanos =
-          request.call().statement().effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS)
-              ? getNanos()
-              : write.arrivalNanos();
+      CommitOrder order = write.findCommitOrder(reply, getNanos());
       ShardReply clientReply =
-          write.extractChanges(reply, cache.captures, change -> applyChange(change, startNanos));
+          write.extractChanges(reply, cache.captures, change -> applyChange(change, order));
       publisher.recordWrittenKeys(WrittenKeys.ofKey(buckets, keyHash));
       publisher.sendAfterDelivery(buckets, keyHash, clientReply, replySink);
       return;
@@ -415,7 +412,7 @@ public final class CommitObserver {
     return request.buckets().isEmpty() ? publisher.findReachableBuckets() : request.buckets();
   }
 
-  private void applyChange(Change change, long startNanos) {
+  private void applyChange(Change change, CommitOrder order) {
     ObservedWrite write = change.write();
     TableName table = change.table();
     boolean isOutdated = isPlanOutdated(write);
@@ -424,11 +421,11 @@ public final class CommitObserver {
       return;
     }
     Long partitionHash = isOutdated ? null : change.partitionHash();
-    publisher.commitStarts.recordCommit(table, partitionHash, startNanos);
+    publisher.commitStarts.recordCommit(table, partitionHash, order.startNanos());
     publisher.commitEnds.recordCommit(table, partitionHash, getNanos());
     publisher.getIndexBacklog().recordChange(table, partitionHash);
     if (partitionHash != null) {
-      recordWrite(write, partitionHash, change.row(), startNanos);
+      recordWrite(write, partitionHash, change.row(), order);
     } else {
       invalidateTable(getWrittenBuckets(write.request()), table);
       if (write.changesCatalog()) {
@@ -450,18 +447,18 @@ public final class CommitObserver {
     recordSchemaChange(Invalidations.ALL_TABLES);
   }
 
-  /** Overlapping writes to one row may have committed in either order, so they only invalidate. */
+  /** A write that is observed after a later one to its row only invalidates. */
   private void recordWrite(
-      ObservedWrite write, long partitionHash, @Nullable WrittenRow row, long startNanos) {
+      ObservedWrite write, long partitionHash, @Nullable WrittenRow row, CommitOrder order) {
     BucketSet buckets = getWrittenBuckets(write.request());
     boolean isOrdered =
         row != null
-            && !recentWrites.mayConflict(partitionHash, buckets, row, write.startTime())
+            && !recentWrites.mayConflict(partitionHash, buckets, row, order)
             && !cache.isInvalidatedAfter(buckets, row.format().table(), write.startTime());
     WrittenRow orderedRow = isOrdered ? row : null;
-    cache.recordWrite(buckets, partitionHash, orderedRow, startNanos);
-    recentWrites.recordWrite(partitionHash, buckets, row, cache.getClock());
-    publisher.publishWrite(buckets, partitionHash, orderedRow, getNanos() - startNanos);
+    cache.recordWrite(buckets, partitionHash, orderedRow, order.startNanos());
+    recentWrites.recordWrite(partitionHash, buckets, row, cache.getClock(), order.timestamp());
+    publisher.publishWrite(buckets, partitionHash, orderedRow, getNanos() - order.startNanos());
   }
 
   /**

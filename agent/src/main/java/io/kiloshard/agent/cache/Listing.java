@@ -30,6 +30,7 @@ final class Listing {
   private static final int OVERHEAD_BYTES = 768;
   private static final int CHANGE_OVERHEAD_BYTES = 64;
   private static final int MIN_CHANGE_CAPACITY = 128;
+  private static final int MAX_CHANGE_CAPACITY = 2048;
   private static final int CHANGE_CAPACITY_PER_SHARD = 8;
 
   /**
@@ -117,6 +118,9 @@ final class Listing {
   /** Whether those are shared, so that one runs at a time and all pages wait for it. */
   boolean hasSharedRefreshes;
 
+  /** Whether the newest of those keeps the rows of some shards, and so adds no depth. */
+  boolean isLastRefreshPartial;
+
   /** Completes when the newest of those readers has stored its snapshot or has failed. */
   CompletableFuture<?> lastRefresh = CompletableFuture.completedFuture(true);
 
@@ -170,7 +174,7 @@ final class Listing {
   int getMaxChangeCount() {
     // A listing is deep because it gets many writes, also during one refresh.
     return Math.max(
-        Math.max(MIN_CHANGE_CAPACITY, maxRowCount / 8),
+        Math.clamp(maxRowCount / 8, MIN_CHANGE_CAPACITY, MAX_CHANGE_CAPACITY),
         CHANGE_CAPACITY_PER_SHARD * writeTimes.length);
   }
 
@@ -196,6 +200,10 @@ final class Listing {
    */
   boolean isAwaitingRefresh() {
     return hasSharedRefreshes && refreshCount > 0;
+  }
+
+  boolean isRefreshingSomeShards() {
+    return isAwaitingRefresh() && isLastRefreshPartial;
   }
 
   /** Returns the buckets whose rows were not read at {@code versions} or later. */

@@ -4,7 +4,8 @@ package io.kiloshard.agent.cache;
  * How a cache sizes and refreshes its listings. See journal/shared-page-cache.md.
  *
  * @param minRowCount the rows that a listing holds even if its pages need fewer
- * @param maxRowCount the rows that a listing may accumulate while inserts push its cursors deeper
+ * @param maxRowCount the rows that a refresh may keep for cursors that inserts push deeper. See
+ *     {@link ListingDepth} for the rows beyond them
  * @param maxRefillCount the listings that may be read from all shards at once
  * @param isShared whether all pages of a listing come to this agent. It then runs one refresh at a
  *     time and leaves most uncached pages to the proxies, because writes on all shards wait for it
@@ -18,10 +19,7 @@ public record ListingPolicy(
   static final int MAX_REFILLS_PER_SHARD = 128;
 
   /** All pages of a listing wait for its refresh, whose cost is proportional to the depth. */
-  static final int MAX_REFRESHED_ROW_COUNT = 16_384;
-
-  /** Rows beyond the limits above come only from inserts, and cost no query. */
-  private static final int MAX_SHARED_ROWS_PER_SHARD = 2048;
+  private static final int MAX_SHARED_ROW_COUNT = 16_384;
 
   static final ListingPolicy LOCAL =
       new ListingPolicy(0, MAX_READ_ROW_COUNT, MAX_REFILLS_PER_SHARD, false);
@@ -31,7 +29,7 @@ public record ListingPolicy(
     int scale = Math.min(shardCount, 64);
     return new ListingPolicy(
         4 * scale,
-        MAX_SHARED_ROWS_PER_SHARD * scale,
+        Math.min(MAX_READ_ROW_COUNT * scale, MAX_SHARED_ROW_COUNT),
         Math.max(MAX_REFILLS_PER_SHARD / Math.clamp(cacheCount, 1, shardCount), 4),
         true);
   }

@@ -41,12 +41,19 @@ final class ObservedTransaction {
 
   boolean changesCatalog;
 
-  /** Null until its last step begins. */
-  @Nullable Long commitStartNanos;
+  /** Null until its last step begins. It holds the locks of its rows until then. */
+  @Nullable CommitOrder commitOrder;
 
   /** The marks of a two-phase commit make pages wait, so replies need not. */
   boolean needsReplyFence() {
     return isSpannedTable == null && (changesAnyTable || !changes.isEmpty());
+  }
+
+  /** Without a last step, as after a lost backend, its locks may have ended at any time. */
+  CommitOrder findCommitOrder(Change change, long nowNanos) {
+    return commitOrder != null
+        ? commitOrder
+        : new CommitOrder(nowNanos, change.write().startTime(), CommitOrder.NO_TIMESTAMP);
   }
 
   /** Makes the changes so far only invalidate, since they may have been rolled back. */

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -47,6 +48,15 @@ record ObservedWrite(
       @Nullable TableName table,
       @Nullable Long partitionHash,
       @Nullable WrittenRow row) {}
+
+  /** Returns the order of this write's own commit, which {@code reply} reports. */
+  CommitOrder findCommitOrder(ShardReply reply, long nowNanos) {
+    // A write that reads other rows can depend on commits that began after its arrival.
+    return new CommitOrder(
+        request.call().statement().effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS) ? nowNanos : arrivalNanos,
+        startTime,
+        reply instanceof Completed completed ? completed.timestamp() : CommitOrder.NO_TIMESTAMP);
+  }
 
   boolean changesCatalog() {
     return request.call().statement().access().changesCatalog();

@@ -41,7 +41,7 @@ public final class PageCache {
   final DeepPage.QueryBudget deepPageBudget;
   final IndexLags indexLags = new IndexLags();
 
-  private final long maxBytes;
+  final long maxBytes;
   private final LinkedHashMap<Long, List<Listing>> listingsByPartition =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final Invalidations invalidations = new Invalidations();

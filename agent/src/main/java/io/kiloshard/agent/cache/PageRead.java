@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import static io.kiloshard.agent.cache.ListingDepth.MAX_REFRESHED_BYTES;
 import static io.kiloshard.agent.cache.ListingPolicy.MAX_READ_ROW_COUNT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,7 +15,6 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
 import java.util.BitSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -25,12 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One page request. It queries only the shards whose cached rows are not current. */
 final class PageRead {
-  /** A deep listing whose stale shards hold more than this is read again from its start. */
-  private static final int MAX_REFRESHED_BYTES = 4 << 20;
-
-  /** The same for one shard, whose rows must fit in one reply. */
-  private static final int MAX_REFRESHED_SHARD_BYTES = 256 << 10;
-
   /** The second refresh that a request waits for has started after its arrival, but it may fail. */
   private static final int MAX_REFRESH_WAIT_COUNT = 4;
 
@@ -287,7 +281,12 @@ final class PageRead {
       queries.recordCommitStart(snapshot.commitStartNanos());
       return slicePage(snapshot.rows(), start);
     }
-    if (found != null && found.refreshCount > 0 && (policy.isShared() || snapshot == null)) {
+    // A cursor beyond the known rows may be at any depth.
+    boolean isDepthKnown =
+        lookup.cursor().length == 0 || snapshot != null && snapshot.rows().coversRows(start + 1);
+    boolean isRefreshIrrelevant =
+        found != null && !isDepthKnown && found.isRefreshingSomeShards() && found.key.group().equals(request.group());
+    if (found != null && found.refreshCount > 0 && !isRefreshIrrelevant && (policy.isShared() || snapshot == null)) {
       awaitedListing = found;
       // The pending writes of a new listing arrive with its first rows.
       return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
@@ -300,16 +299,11 @@ final class PageRead {
       arrivalVersions = null;
       return readListing(lookup, cache.regroupListing(found, lookup, request.group()));
     }
-    // A cursor beyond the known rows may be at any depth.
-    boolean isDepthKnown =
-        lookup.cursor().length == 0 || snapshot != null && snapshot.rows().coversRows(start + 1);
     if (!isCovered && (!isDepthKnown || end > MAX_READ_ROW_COUNT)) {
       if (found != null) {
         // Inserts push a busy partition's cursors deeper, so the rows that they displace are kept.
-        if (found.maxRowCount <= MAX_REFRESHED_ROW_COUNT / 2 || cache.mayDoubleSize(found)) {
-          found.maxRowCount = Math.min(found.maxRowCount * 2, policy.maxRowCount());
-        }
-        if (snapshot != null && computeDeepRowCount(found) >= 2 * snapshot.rows().getRowCount()) {
+        ListingDepth.increaseDepth(found, policy, cache.maxBytes);
+        if (snapshot != null && !isRefreshIrrelevant && ListingDepth.computeDeepRowCount(found, policy, assignments.size()) >= 2 * snapshot.rows().getRowCount()) {
           // Otherwise each such page queries all shards until inserts have refilled the listing.
           return readAllShards(found, MAX_READ_ROW_COUNT)
               .thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
@@ -333,9 +327,11 @@ final class PageRead {
     awaitedListing = listing;
     BitSet staleIndexes =
         queries.findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
+    SortedRows kept =
+        snapshot != null && isCovered ? ListingDepth.selectRefreshedRows(snapshot.rows(), policy) : null;
     CompletableFuture<SortedRows> current =
-        snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes)
-            ? refreshShards(listing, snapshot, staleIndexes, start)
+        snapshot != null && kept != null && ListingDepth.isRefreshable(kept, assignments, staleIndexes)
+            ? refreshShards(listing, snapshot, kept, staleIndexes, start)
             : readAllShards(listing, end);
     return current.thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
   }
@@ -348,8 +344,8 @@ final class PageRead {
 
   /** Queries the stale shards of a listing for a page at {@code start}. */
   private CompletableFuture<SortedRows> refreshShards(
-      Listing listing, Listing.Snapshot snapshot, BitSet staleIndexes, int start) {
-    SortedRows rows = snapshot.rows();
+      Listing listing, Listing.Snapshot snapshot, SortedRows rows, BitSet staleIndexes, int start) {
+    listing.isLastRefreshPartial = true;
     // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
     int neededCount =
         Math.min(start + request.rowCount() * PagePlan.READ_AHEAD_FACTOR, policy.maxRowCount());
@@ -374,11 +370,12 @@ final class PageRead {
 
   /** Replaces all rows of a listing, for a page that ends at {@code end}. */
   private CompletableFuture<SortedRows> readAllShards(Listing listing, int end) {
+    listing.isLastRefreshPartial = false;
     int neededCount =
         plan.computeRowCount(end, listing.getSnapshot() == null, policy, source.isDiskBound());
     listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
     int readCount =
-        Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), computeDeepRowCount(listing));
+        Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), ListingDepth.computeDeepRowCount(listing, policy, assignments.size()));
     // Wide rows need this too: a listing that is refused costs each later page the same queries.
     queries.maxFetchedBytes += (readCount > MAX_READ_ROW_COUNT ? 2L : 1L) * MAX_REFRESHED_BYTES;
     return storeRows(
@@ -392,21 +389,6 @@ final class PageRead {
                     readCount)
                 .readAllShards()
                 .thenApply(SortedRows::packRows));
-  }
-
-  /**
-   * Returns how many rows a shared listing needs for the cursors that its writes have displaced.
-   */
-  private int computeDeepRowCount(Listing listing) {
-    Listing.Snapshot snapshot = listing.getSnapshot();
-    if (!policy.isShared() || snapshot == null || snapshot.rows().getRowCount() == 0) {
-      return 0;
-    }
-    long rowBytes = snapshot.rows().estimateHeapBytes() / snapshot.rows().getRowCount();
-    long maxBytes =
-        Math.min(MAX_REFRESHED_BYTES, (long) assignments.size() * MAX_REFRESHED_SHARD_BYTES / 4);
-    return (int)
-        Math.min(Math.min(listing.maxRowCount, 2 * listing.writeCount), maxBytes / rowBytes);
   }
 
   private CompletableFuture<SortedRows> storeRows(
@@ -437,22 +419,6 @@ final class PageRead {
                 });
     listing.lastRefresh = stored.handle((_, _) -> true);
     return stored;
-  }
-
-  /** A shard with a busy shard key has several times the mean number of rows. */
-  private boolean isRefreshable(SortedRows rows, BitSet staleIndexes) {
-    if (rows.getRowCount() <= MAX_READ_ROW_COUNT) {
-      return true;
-    }
-    long rowBytes = rows.estimateHeapBytes() / rows.getRowCount();
-    int meanRowCount = rows.getRowCount() / assignments.size();
-    LongSummaryStatistics shardBytes =
-        staleIndexes.stream()
-            .map(index -> Math.max(meanRowCount, rows.countRows(assignments.get(index).buckets())))
-            .mapToLong(rowCount -> rowCount * rowBytes)
-            .summaryStatistics();
-    return shardBytes.getMax() <= MAX_REFRESHED_SHARD_BYTES
-        && shardBytes.getSum() <= MAX_REFRESHED_BYTES;
   }
 
   private CompletableFuture<Void> awaitRefresh(Listing listing) {

@@ -53,7 +53,7 @@ public final class PartitionActivity {
 
   /** No reply waits for the end of a prepared part. */
   private boolean mayBeCommitting(ObservedTransaction transaction, Execute read, long hash) {
-    return transaction.commitStartNanos != null
+    return transaction.commitOrder != null
         && (transaction.changesAnyTable
             || !transaction.inheritedTables.isEmpty()
             || hasOutdatedPlan.test(transaction)

@@ -24,7 +24,7 @@ final class RecentWrites {
 
   /** {@code keyHash} is that of the written row's last sort key, unless {@code format} is null. */
   private record Write(
-      long time, long partitionHash, BucketSet buckets, @Nullable RowFormat format, int keyHash) {}
+      long time, long timestamp, long partitionHash, BucketSet buckets, @Nullable RowFormat format, int keyHash) {}
 
   /** The newest write is first. */
   private final Deque<Write> writes = new ArrayDeque<>();
@@ -35,14 +35,14 @@ final class RecentWrites {
   /** The time of the last write that has been removed. */
   private long removedWriteTime;
 
-  void recordWrite(long partitionHash, BucketSet buckets, @Nullable WrittenRow row, long time) {
+  void recordWrite(long partitionHash, BucketSet buckets, @Nullable WrittenRow row, long time, long timestamp) {
     if (writes.size() == CAPACITY) {
       removeOldestWrite();
     }
     Write write =
         row != null && row.format().projection().hasCanonicalLastKey()
-            ? new Write(time, partitionHash, buckets, row.format(), hashLastKey(row))
-            : new Write(time, partitionHash, buckets, null, 0);
+            ? new Write(time, timestamp, partitionHash, buckets, row.format(), hashLastKey(row))
+            : new Write(time, timestamp, partitionHash, buckets, null, 0);
     writes.addFirst(write);
     writesByPartition.computeIfAbsent(partitionHash, _ -> new ArrayDeque<>(1)).addFirst(write);
   }
@@ -58,11 +58,9 @@ final class RecentWrites {
         });
   }
 
-  /**
-   * Tests whether a write that was recorded after {@code startTime} may have touched {@code row}.
-   */
-  boolean mayConflict(long partitionHash, BucketSet buckets, WrittenRow row, long startTime) {
-    if (removedWriteTime > startTime) {
+  /** Tests whether a recorded write may have changed {@code row} after the commit at {@code order}. */
+  boolean mayConflict(long partitionHash, BucketSet buckets, WrittenRow row, CommitOrder order) {
+    if (removedWriteTime > order.cacheTime()) {
       return true;
     }
     Deque<Write> partitionWrites = writesByPartition.get(partitionHash);
@@ -71,10 +69,10 @@ final class RecentWrites {
     }
     int keyHash = hashLastKey(row);
     for (Write write : partitionWrites) {
-      if (write.time() <= startTime) {
+      if (write.time() <= order.cacheTime()) {
         break;
       }
-      if (write.buckets().intersects(buckets)
+      if (!order.followsTimestamp(write.timestamp()) && write.buckets().intersects(buckets)
           && (!row.format().equals(write.format()) || write.keyHash() == keyHash)) {
         return true;
       }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.function.LongFunction;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
@@ -101,6 +102,7 @@ class PageSimulation implements PageSource {
   long tableCommitAgeNanos = ShardReply.NO_COMMIT;
 
   private IndexSimulation index;
+  private long lastTimestamp;
 
   /** The pages whose entries came from the index. */
   int indexedPageCount;
@@ -290,13 +292,24 @@ class PageSimulation implements PageSource {
         request,
         inTransaction ? _ -> {} : acknowledge,
         (observed, replySink) -> {
-          Runnable reply =
-              () -> replySink.accept(createWriteReply(key, value, !observed.equals(request)));
+          ShardReply.Completed reply = createWriteReply(key, value, !observed.equals(request));
           if (inTransaction) {
-            reply.run();
+            replySink.accept(reply);
           }
           scheduleCommit(
-              buckets, key, isDelete ? null : value, inTransaction ? endTransaction : reply);
+              buckets,
+              key,
+              isDelete ? null : value,
+              timestamp -> {
+                if (!inTransaction) {
+                  return () -> replySink.accept(reply.withTimestamp(timestamp));
+                }
+                // Some transactions end without a last step.
+                if (value % 3 > 0) {
+                  observer.beginCommit(transaction.id()).finish();
+                }
+                return endTransaction;
+              });
         });
   }
 
@@ -340,7 +353,7 @@ class PageSimulation implements PageSource {
         0);
   }
 
-  ShardReply createWriteReply(long key, long value, boolean isCaptured) {
+  ShardReply.Completed createWriteReply(long key, long value, boolean isCaptured) {
     return createReply(
         List.of(List.of(key % PARTITION_COUNT, value, key).subList(0, isCaptured ? 3 : 1)), false);
   }
@@ -352,9 +365,11 @@ class PageSimulation implements PageSource {
     observers.get(shardId).endTransaction(id, true);
   }
 
-  private void scheduleCommit(BucketSet buckets, Long key, Long value, Runnable observeCommit) {
+  /** {@code beginCommit} gets the timestamp, and returns the agent's observation of the end. */
+  private void scheduleCommit(BucketSet buckets, Long key, Long value, LongFunction<Runnable> beginCommit) {
     events.add(
         () -> {
+          Runnable observeCommit = beginCommit.apply(++lastTimestamp);
           commitRow(key, value);
           events.add(
               () -> {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.catalog.TableName;
@@ -21,35 +22,35 @@ class RecentWritesTest {
 
   @Test
   void ignoresOtherKeysBucketsAndPartitions() {
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(2), null, 1);
-    writes.recordWrite(PARTITION_HASH + 1, BucketSet.of(1), null, 2);
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, true), 3);
+    recordWrite(PARTITION_HASH, BucketSet.of(2), null, 1);
+    recordWrite(PARTITION_HASH + 1, BucketSet.of(1), null, 2);
+    recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, true), 3);
 
-    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), 0))
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), createOrder(0)))
         .isFalse();
   }
 
   @Test
   void findsEveryWriteThatCanIncludeTheRow() {
     WrittenRow row = createRow(7, true);
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(7, true), 1);
+    recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(7, true), 1);
     assertLastConflict(row, 1);
 
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(0, 1), null, 2);
+    recordWrite(PARTITION_HASH, BucketSet.of(0, 1), null, 2);
     assertLastConflict(row, 2);
 
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, false), 3);
+    recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, false), 3);
     assertLastConflict(createRow(7, false), 3);
   }
 
   @Test
   void writeThatWaitedInAFullQueueConflictsOnlyWithItsOwnRow() {
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(6, true), 1);
+    recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(6, true), 1);
     for (int time = 2; time <= 16_000; time++) {
-      writes.recordWrite(PARTITION_HASH + time % 100, BucketSet.of(1), createRow(8, true), time);
+      recordWrite(PARTITION_HASH + time % 100, BucketSet.of(1), createRow(8, true), time);
     }
 
-    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), 0))
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), createOrder(0)))
         .isFalse();
     assertLastConflict(createRow(6, true), 1);
   }
@@ -57,7 +58,7 @@ class RecentWritesTest {
   @Test
   void evictionKeepsTheNewerWritesOfAPartition() {
     for (int time = 1; time <= RecentWrites.CAPACITY + 1; time++) {
-      writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(time <= 3 ? 7 : 8, true), time);
+      recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(time <= 3 ? 7 : 8, true), time);
     }
 
     assertLastConflict(createRow(7, true), 3);
@@ -66,15 +67,35 @@ class RecentWritesTest {
   @Test
   void treatsAForgottenWriteAsAConflict() {
     for (int time = 1; time <= RecentWrites.CAPACITY + 1; time++) {
-      writes.recordWrite(PARTITION_HASH + 1, BucketSet.of(2), null, time);
+      recordWrite(PARTITION_HASH + 1, BucketSet.of(2), null, time);
     }
 
     assertLastConflict(createRow(7, true), 1);
   }
 
+  @Test
+  void timestampsOrderOverlappingWritesOfOneRow() {
+    WrittenRow row = createRow(7, true);
+    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), row, /* time= */ 1, /* timestamp= */ 50);
+
+    assertThat(LongStream.of(CommitOrder.NO_TIMESTAMP, 49, 50, 51)
+                .mapToObj(timestamp -> new CommitOrder(0, 0, timestamp))
+                .map(order -> writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, order)))
+        .containsExactly(true, true, false, false);
+  }
+
+  /** Records a write of a transaction, which has no timestamp. */
+  private void recordWrite(long partitionHash, BucketSet buckets, WrittenRow row, long time) {
+    writes.recordWrite(partitionHash, buckets, row, time, CommitOrder.NO_TIMESTAMP);
+  }
+
+  private static CommitOrder createOrder(long cacheTime) {
+    return new CommitOrder(0, cacheTime, /* timestamp= */ 100);
+  }
+
   private void assertLastConflict(WrittenRow row, long expectedTime) {
-    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, expectedTime - 1)).isTrue();
-    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, expectedTime)).isFalse();
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, createOrder(expectedTime - 1))).isTrue();
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, createOrder(expectedTime))).isFalse();
   }
 
   private static WrittenRow createRow(int key, boolean isCanonical) {
