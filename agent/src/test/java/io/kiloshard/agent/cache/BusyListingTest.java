@@ -145,10 +145,10 @@ class BusyListingTest {
     int bucket = simulation.bucketByKey.computeIfAbsent(key, _ -> findBucket(shardId));
     CommitObserver observer = simulation.observers.get(shardId);
     ShardRequest.Execute request =
-        PageSimulation.createWrite(
+        PageMessages.createWrite(
             shardId,
             BucketSet.of(bucket),
-            PageSimulation.createRowScope(false),
+            PageMessages.createRowScope(false),
             new ShardRequest.Participation(id, Isolation.READ_COMMITTED, true, 1));
     simulation.advanceTime(1);
     observer.observeStatement(
@@ -184,7 +184,7 @@ class BusyListingTest {
   }
 
   private List<Long> listValues() {
-    return PageSimulation.decodePage(pages.getFirst()).stream().map(List::getFirst).toList();
+    return PageMessages.decodePage(pages.getFirst()).stream().map(List::getFirst).toList();
   }
 
   private void assertOrderedPage(long... expectedValues) {

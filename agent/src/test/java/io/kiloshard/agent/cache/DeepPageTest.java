@@ -66,7 +66,7 @@ class DeepPageTest {
                         && page.crossShardAgeNanos() > 0) {
                       acceptedCount.incrementAndGet();
                       List<Long> values =
-                          PageSimulation.decodePage(page).stream().map(List::getFirst).toList();
+                          PageMessages.decodePage(page).stream().map(List::getFirst).toList();
                       if (!states.contains(values)) {
                         simulation.violations.add(values + " is none of " + states);
                       }
@@ -93,8 +93,8 @@ class DeepPageTest {
         new ShardRequest.Participation(new TransactionId(0, 1), Isolation.READ_COMMITTED, true, 1);
     CommitObserver observer = simulation.observers.getFirst();
     observer.observeStatement(
-        PageSimulation.createWrite(
-            0, BucketSet.of(0), PageSimulation.createRowScope(true), transaction),
+        PageMessages.createWrite(
+            0, BucketSet.of(0), PageMessages.createRowScope(true), transaction),
         _ -> {},
         (_, sink) -> sink.accept(simulation.createWriteReply(PAGE_KEYS.getFirst(), 1, false)));
     observer.markPending(transaction.id(), _ -> false);

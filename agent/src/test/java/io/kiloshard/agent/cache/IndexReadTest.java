@@ -95,7 +95,7 @@ class IndexReadTest {
             .shardPublishers
             .get(5)
             .getIndexBacklog()
-            .announceEntries(PageSimulation.TABLE, List.of(PageSimulation.hashPartition(0)));
+            .announceEntries(PageSimulation.TABLE, List.of(PageMessages.hashPartition(0)));
     simulation.runAllEvents();
     simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
 

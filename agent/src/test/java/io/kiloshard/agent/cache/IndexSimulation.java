@@ -85,7 +85,7 @@ final class IndexSimulation {
                       changes.keySet().stream()
                           .map(
                               key ->
-                                  PageSimulation.hashPartition(
+                                  PageMessages.hashPartition(
                                       key % PageSimulation.PARTITION_COUNT))
                           .toList())
                   .thenCompose(_ -> storeEntries(changes))

@@ -164,10 +164,10 @@ final class PageIsolationSimulation {
       Consumer<Runnable> replyScheduler) {
     simulation.runningWrites.add(getBuckets(key));
     ShardRequest.Execute request =
-        PageSimulation.createWrite(
+        PageMessages.createWrite(
             getShardId(key),
             getBuckets(key),
-            PageSimulation.createRowScope(value % 5 == 0),
+            PageMessages.createRowScope(value % 5 == 0),
             transaction);
     simulation
         .observers
@@ -185,7 +185,7 @@ final class PageIsolationSimulation {
   private void readSingleKey() {
     long value = simulation.committedRows.get(SINGLE_KEY);
     ShardRequest.Execute request =
-        PageSimulation.createRequest(
+        PageMessages.createRequest(
             getShardId(SINGLE_KEY),
             getBuckets(SINGLE_KEY),
             ShardStatement.of(ShardStatement.Access.READ, "get"),
@@ -208,7 +208,7 @@ final class PageIsolationSimulation {
           long elapsedNanos = simulation.channel.eventLoop().ticker().nanoTime() - startNanos;
           if (reply instanceof ShardReply.Page page && page.crossShardAgeNanos() > elapsedNanos) {
             simulation.indexedPageCount += page.queriedShardIds().isEmpty() ? 0 : 1;
-            checkPage(PageSimulation.decodePage(page), minValues);
+            checkPage(PageMessages.decodePage(page), minValues);
           }
         });
   }

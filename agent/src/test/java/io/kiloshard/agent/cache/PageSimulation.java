@@ -1,5 +1,12 @@
 package io.kiloshard.agent.cache;
 
+import static io.kiloshard.agent.cache.PageMessages.SETTINGS;
+import static io.kiloshard.agent.cache.PageMessages.hashPartition;
+import static io.kiloshard.agent.cache.PageMessages.createRowScope;
+import static io.kiloshard.agent.cache.PageMessages.createWrite;
+import static io.kiloshard.agent.cache.PageMessages.decodePage;
+import static io.kiloshard.agent.cache.PageMessages.createParameters;
+import static io.kiloshard.agent.cache.PageMessages.encodeLong;
 import java.util.function.LongFunction;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
@@ -48,9 +55,6 @@ import java.util.stream.Stream;
  */
 class PageSimulation implements PageSource {
   static final TableName TABLE = new TableName("public", "t");
-  private static final WriteScope.PartitionColumn COLUMN =
-      new WriteScope.PartitionColumn(1, TypeOids.INT8);
-  private static final SessionSettings SETTINGS = new SessionSettings("user", Map.of());
   private static final PageQuery QUERY =
       new PageQuery(
           ShardStatement.of(Access.READ, "page"),
@@ -201,11 +205,6 @@ class PageSimulation implements PageSource {
     return event;
   }
 
-  static long hashPartition(long partition) {
-    return PartitionHashes.hashValue(COLUMN, TypeOids.INT8, true, encodeLong(partition))
-        .orElseThrow();
-  }
-
   void readPage(ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
     service.readPage(this, request, replySink);
   }
@@ -319,40 +318,6 @@ class PageSimulation implements PageSource {
     return value % 20 < 18 && value % 7 != 6;
   }
 
-  static WriteScope createRowScope(boolean isDelete) {
-    return new WriteScope(
-        List.of(TABLE),
-        List.of(COLUMN),
-        false,
-        isDelete ? null : new WriteScope.Target("t", List.of("value")));
-  }
-
-  static ShardRequest.Execute createWrite(
-      int shardId, BucketSet buckets, WriteScope scope, ShardRequest.Participation transaction) {
-    var statement =
-        new ShardStatement("write", null, new int[0], Access.WRITE, scope)
-            .withEffects(new Effects(null, null, Set.of()));
-    return createRequest(shardId, buckets, statement, transaction);
-  }
-
-  static ShardRequest.Execute createRequest(
-      int shardId,
-      BucketSet buckets,
-      ShardStatement statement,
-      ShardRequest.Participation transaction) {
-    return new ShardRequest.Execute(
-        shardId,
-        new ShardCall(statement, Parameters.EMPTY),
-        SETTINGS,
-        null,
-        buckets,
-        1,
-        transaction,
-        0,
-        0,
-        0);
-  }
-
   ShardReply.Completed createWriteReply(long key, long value, boolean isCaptured) {
     return createReply(
         List.of(List.of(key % PARTITION_COUNT, value, key).subList(0, isCaptured ? 3 : 1)), false);
@@ -417,12 +382,6 @@ class PageSimulation implements PageSource {
         0,
         0,
         new long[observers.size()]);
-  }
-
-  static List<List<Long>> decodePage(ShardReply.Page page) {
-    return page.rows().decodeRows().stream()
-        .map(row -> Stream.of(row).map(value -> DataRows.getLong(value, 0)).toList())
-        .toList();
   }
 
   /** Apart from the keys that are written meanwhile, the page must equal the committed rows. */
@@ -530,7 +489,7 @@ class PageSimulation implements PageSource {
   }
 
   private byte[][] encodeRow(List<Long> row, boolean hasBucketColumn) {
-    var values = new ArrayList<>(row.stream().map(PageSimulation::encodeLong).toList());
+    var values = new ArrayList<>(row.stream().map(PageMessages::encodeLong).toList());
     if (hasBucketColumn) {
       values.add(ByteBuffer.allocate(Integer.BYTES).putInt(bucketByKey.get(row.getLast())).array());
     }
@@ -546,13 +505,4 @@ class PageSimulation implements PageSource {
         0);
   }
 
-  private static Parameters createParameters(long partition, long cursor) {
-    return Parameters.EMPTY
-        .appendValue(Parameters.BINARY_FORMAT, encodeLong(partition))
-        .appendValue(Parameters.BINARY_FORMAT, encodeLong(cursor));
-  }
-
-  private static byte[] encodeLong(long value) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
-  }
 }

@@ -88,8 +88,8 @@ class ReplyFenceTest {
 
   private void writeRow(long keyHash, long rowKey) {
     ShardRequest.Execute write =
-        PageSimulation.createWrite(
-            simulation.moves.getOwner(0), BUCKET, PageSimulation.createRowScope(true), transaction);
+        PageMessages.createWrite(
+            simulation.moves.getOwner(0), BUCKET, PageMessages.createRowScope(true), transaction);
     observer.observeStatement(
         write.withCall(write.call().withRouting(keyHash, true)),
         _ -> {},

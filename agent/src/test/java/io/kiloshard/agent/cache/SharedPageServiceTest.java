@@ -563,8 +563,8 @@ class SharedPageServiceTest {
         new ShardRequest.Participation(new TransactionId(0, 1), Isolation.READ_COMMITTED, true, 1);
     CommitObserver observer = simulation.observers.getFirst();
     observer.observeStatement(
-        PageSimulation.createWrite(
-            0, BucketSet.of(0), PageSimulation.createRowScope(true), transaction),
+        PageMessages.createWrite(
+            0, BucketSet.of(0), PageMessages.createRowScope(true), transaction),
         _ -> {},
         (_, sink) -> sink.accept(simulation.createWriteReply(1, 1, false)));
     assertThat(observer.markPending(transaction.id(), _ -> false)).isDone();

@@ -60,6 +60,12 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   int confirmationCount;
   int batchCount;
 
+  /** Whether the last subscriber forwards all pages to the first. */
+  boolean isRelayed;
+
+  /** The arrival of each forwarded page. */
+  final List<Long> relayedNanos = new ArrayList<>();
+
   SharedPageSimulation(
       Random random, int subscriberCount, int shardCount, int maxCacheBytes, int rowCount) {
     this(random, subscriberCount, Math.ceilDiv(shardCount, 2), shardCount, maxCacheBytes, rowCount);
@@ -174,6 +180,10 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
 
   @Override
   void readPage(ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+    if (isRelayed) {
+      services.getLast().relayPage(this, 0, request, replySink);
+      return;
+    }
     services
         .get(cachingIndex >= 0 ? cachingIndex : readCount++ % services.size())
         .readPage(this, request, replySink);
@@ -182,6 +192,10 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   @Override
   public List<LoopAddress> listAgents(int shardId) {
     return List.of(new LoopAddress(new Address("agent", shardId % publishers.size()), 0));
+  }
+
+  void cancelRelayedReads() {
+    services.getLast().cancelReads(this, _ -> true);
   }
 
   @Override
@@ -319,7 +333,15 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
 
     @Override
     public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
-      return this.<ShardReply>callPublisher(sink -> dispatchRequest(request, sink))
+      return this.<ShardReply>callPublisher(
+              sink -> {
+                if (request instanceof ShardRequest.ReadSharedPage relayed) {
+                  relayedNanos.add(channel.eventLoop().ticker().nanoTime());
+                  services.getFirst().readPage(SharedPageSimulation.this, relayed.page(), sink);
+                } else {
+                  dispatchRequest(request, sink);
+                }
+              })
           .exceptionally(_ -> new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE));
     }
 

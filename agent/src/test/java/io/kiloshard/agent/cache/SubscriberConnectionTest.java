@@ -56,7 +56,7 @@ class SubscriberConnectionTest {
       callOnLoop(
           () -> {
             connection.watchPartition(
-                PageSimulation.hashPartition(7), Invalidations.getTableSlot(PageSimulation.TABLE));
+                PageMessages.hashPartition(7), Invalidations.getTableSlot(PageSimulation.TABLE));
             return connection.sendRequest(query);
           });
       long creationTimestamp = timestamp.get();
@@ -68,7 +68,7 @@ class SubscriberConnectionTest {
               null,
               new int[0],
               Access.BATCHED_WRITE,
-              PageSimulation.createRowScope(true));
+              PageMessages.createRowScope(true));
       proxy
           .sendCall(
               null,
