@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.health.ListingPlacement;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Connects one event loop's shared page cache to the other agents. Confined to the event loop. */
 final class AgentNetwork implements SubscriberNetwork {

@@ -49,7 +49,8 @@ final class ListingDepth {
     if (!policy.isShared() || rowBytes == 0) {
       return 0;
     }
-    long maxBytes = Math.min(MAX_REFRESHED_BYTES, (long) shardCount * MAX_REFRESHED_SHARD_BYTES / 4);
+    long maxBytes =
+        Math.min(MAX_REFRESHED_BYTES, (long) shardCount * MAX_REFRESHED_SHARD_BYTES / 4);
     int maxRowCount = Math.min(listing.maxRowCount, policy.maxRowCount());
     return (int) Math.min(Math.min(maxRowCount, 2 * listing.writeCount), maxBytes / rowBytes);
   }

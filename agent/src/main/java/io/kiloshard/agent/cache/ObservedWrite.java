@@ -1,9 +1,9 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
@@ -53,7 +53,9 @@ record ObservedWrite(
   CommitOrder findCommitOrder(ShardReply reply, long nowNanos) {
     // A write that reads other rows can depend on commits that began after its arrival.
     return new CommitOrder(
-        request.call().statement().effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS) ? nowNanos : arrivalNanos,
+        request.call().statement().effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS)
+            ? nowNanos
+            : arrivalNanos,
         startTime,
         reply instanceof Completed completed ? completed.timestamp() : CommitOrder.NO_TIMESTAMP);
   }

@@ -111,7 +111,8 @@ final class PageRead {
                 queries.fetchedRowCount,
                 getCrossShardAgeNanos(),
                 indexRead == null ? List.of() : indexRead.listQueriedShardIds(),
-                measureCommitAgeNanos(), /* relayCount= */ 0);
+                measureCommitAgeNanos(),
+                /* relayCount= */ 0);
           }
           return queries.refusal != null
               ? queries.refusal
@@ -285,8 +286,14 @@ final class PageRead {
     boolean isDepthKnown =
         lookup.cursor().length == 0 || snapshot != null && snapshot.rows().coversRows(start + 1);
     boolean isRefreshIrrelevant =
-        found != null && !isDepthKnown && found.isRefreshingSomeShards() && found.key.group().equals(request.group());
-    if (found != null && found.refreshCount > 0 && !isRefreshIrrelevant && (policy.isShared() || snapshot == null)) {
+        found != null
+            && !isDepthKnown
+            && found.isRefreshingSomeShards()
+            && found.key.group().equals(request.group());
+    if (found != null
+        && found.refreshCount > 0
+        && !isRefreshIrrelevant
+        && (policy.isShared() || snapshot == null)) {
       awaitedListing = found;
       // The pending writes of a new listing arrive with its first rows.
       return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
@@ -303,7 +310,10 @@ final class PageRead {
       if (found != null) {
         // Inserts push a busy partition's cursors deeper, so the rows that they displace are kept.
         ListingDepth.increaseDepth(found, policy, cache.maxBytes);
-        if (snapshot != null && !isRefreshIrrelevant && ListingDepth.computeDeepRowCount(found, policy, assignments.size()) >= 2 * snapshot.rows().getRowCount()) {
+        if (snapshot != null
+            && !isRefreshIrrelevant
+            && ListingDepth.computeDeepRowCount(found, policy, assignments.size())
+                >= 2 * snapshot.rows().getRowCount()) {
           // Otherwise each such page queries all shards until inserts have refilled the listing.
           return readAllShards(found, MAX_READ_ROW_COUNT)
               .thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
@@ -328,9 +338,13 @@ final class PageRead {
     BitSet staleIndexes =
         queries.findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
     SortedRows kept =
-        snapshot != null && isCovered ? ListingDepth.selectRefreshedRows(snapshot.rows(), policy) : null;
+        snapshot != null && isCovered
+            ? ListingDepth.selectRefreshedRows(snapshot.rows(), policy)
+            : null;
     CompletableFuture<SortedRows> current =
-        snapshot != null && kept != null && ListingDepth.isRefreshable(kept, assignments, staleIndexes)
+        snapshot != null
+                && kept != null
+                && ListingDepth.isRefreshable(kept, assignments, staleIndexes)
             ? refreshShards(listing, snapshot, kept, staleIndexes, start)
             : readAllShards(listing, end);
     return current.thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
@@ -375,7 +389,9 @@ final class PageRead {
         plan.computeRowCount(end, listing.getSnapshot() == null, policy, source.isDiskBound());
     listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
     int readCount =
-        Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), ListingDepth.computeDeepRowCount(listing, policy, assignments.size()));
+        Math.max(
+            Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT),
+            ListingDepth.computeDeepRowCount(listing, policy, assignments.size()));
     // Wide rows need this too: a listing that is refused costs each later page the same queries.
     queries.maxFetchedBytes += (readCount > MAX_READ_ROW_COUNT ? 2L : 1L) * MAX_REFRESHED_BYTES;
     return storeRows(

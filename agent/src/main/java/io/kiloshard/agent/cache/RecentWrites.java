@@ -24,7 +24,12 @@ final class RecentWrites {
 
   /** {@code keyHash} is that of the written row's last sort key, unless {@code format} is null. */
   private record Write(
-      long time, long timestamp, long partitionHash, BucketSet buckets, @Nullable RowFormat format, int keyHash) {}
+      long time,
+      long timestamp,
+      long partitionHash,
+      BucketSet buckets,
+      @Nullable RowFormat format,
+      int keyHash) {}
 
   /** The newest write is first. */
   private final Deque<Write> writes = new ArrayDeque<>();
@@ -35,7 +40,8 @@ final class RecentWrites {
   /** The time of the last write that has been removed. */
   private long removedWriteTime;
 
-  void recordWrite(long partitionHash, BucketSet buckets, @Nullable WrittenRow row, long time, long timestamp) {
+  void recordWrite(
+      long partitionHash, BucketSet buckets, @Nullable WrittenRow row, long time, long timestamp) {
     if (writes.size() == CAPACITY) {
       removeOldestWrite();
     }
@@ -58,7 +64,9 @@ final class RecentWrites {
         });
   }
 
-  /** Tests whether a recorded write may have changed {@code row} after the commit at {@code order}. */
+  /**
+   * Tests whether a recorded write may have changed {@code row} after the commit at {@code order}.
+   */
   boolean mayConflict(long partitionHash, BucketSet buckets, WrittenRow row, CommitOrder order) {
     if (removedWriteTime > order.cacheTime()) {
       return true;
@@ -72,7 +80,8 @@ final class RecentWrites {
       if (write.time() <= order.cacheTime()) {
         break;
       }
-      if (!order.followsTimestamp(write.timestamp()) && write.buckets().intersects(buckets)
+      if (!order.followsTimestamp(write.timestamp())
+          && write.buckets().intersects(buckets)
           && (!row.format().equals(write.format()) || write.keyHash() == keyHash)) {
         return true;
       }

@@ -65,7 +65,9 @@ public final class SharedPageLoop {
 
   /** {@code replySink} also gets the newest timestamp that other agents have revealed. */
   public void readPage(
-      PageSource connection, ShardRequest.ReadSharedPage request, ObjLongConsumer<ShardReply> replySink) {
+      PageSource connection,
+      ShardRequest.ReadSharedPage request,
+      ObjLongConsumer<ShardReply> replySink) {
     var origin = new Origin(this, connection);
     Consumer<ShardReply> cacheSink =
         reply -> {

@@ -86,7 +86,13 @@ final class SharedPageService {
         registerRead(
             origin,
             request,
-            relayCount == 0 ? replySink : reply -> replySink.accept(reply instanceof ShardReply.Page page ? page.withRelayCount(relayCount) : reply));
+            relayCount == 0
+                ? replySink
+                : reply ->
+                    replySink.accept(
+                        reply instanceof ShardReply.Page page
+                            ? page.withRelayCount(relayCount)
+                            : reply));
     PageCall.Lookup lookup = request.call().lookup();
     if (lookup != null && request.call().indexLookup() == null) {
       network.recordLoad(lookup.partitionHash());
@@ -96,10 +102,14 @@ final class SharedPageService {
 
   /** Forwards {@code request} to the agent of {@code cachingShardId}. */
   void relayPage(
-      PageOrigin origin, int cachingShardId, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+      PageOrigin origin,
+      int cachingShardId,
+      ShardRequest.ReadPage request,
+      Consumer<ShardReply> replySink) {
     SharedPageRead read = registerRead(origin, request, replySink);
     relay.forwardPage(
-        new ShardRequest.ReadSharedPage(cachingShardId, cachingShardId, read.createRequest(request.group())),
+        new ShardRequest.ReadSharedPage(
+            cachingShardId, cachingShardId, read.createRequest(request.group())),
         reply -> sendReply(read, reply));
   }
 
@@ -273,6 +283,11 @@ final class SharedPageService {
   /** The proxy rejects a page during which a cross-shard write may have ended. */
   private static ShardReply markRejected(ShardReply.Page page) {
     return new ShardReply.Page(
-        page.rows(), page.fetchedRowCount(), 0, page.queriedShardIds(), page.commitAgeNanos(), page.relayCount());
+        page.rows(),
+        page.fetchedRowCount(),
+        0,
+        page.queriedShardIds(),
+        page.commitAgeNanos(),
+        page.relayCount());
   }
 }

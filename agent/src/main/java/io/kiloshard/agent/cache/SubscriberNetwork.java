@@ -1,9 +1,9 @@
 package io.kiloshard.agent.cache;
 
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.routing.LoopAddress;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches the agents of a shard. */
 interface SubscriberNetwork extends AgentConnector {

@@ -33,14 +33,18 @@ class BusySharedListingTest {
     simulation.bucketByKey.put(OLDEST_KEY, 0);
     // The next poll names the listing's format, so that writes return their rows.
     simulation.countQueriesOfRead(0, NO_CURSOR);
-    simulation.shardPublishers.get(shardId).publishWrite(BUCKET, PageMessages.hashPartition(0), null, 0);
+    simulation
+        .shardPublishers
+        .get(shardId)
+        .publishWrite(BUCKET, PageMessages.hashPartition(0), null, 0);
     simulation.runAllEvents();
     simulation.countQueriesOfRead(0, NO_CURSOR);
   }
 
   @Test
   void writesOfOneRowInOneBatchOrLaterOnesCostNoQuery() {
-    List<LongConsumer> writes = List.of(startWrite(1, null), startWrite(2, null), startWrite(3, null));
+    List<LongConsumer> writes =
+        List.of(startWrite(1, null), startWrite(2, null), startWrite(3, null));
     simulation.commitRow(OLDEST_KEY, 3L);
     writes.get(0).accept(10);
     writes.get(1).accept(10);
@@ -148,7 +152,8 @@ class BusySharedListingTest {
         request,
         _ -> {},
         (observed, sink) -> {
-          ShardReply.Completed reply = simulation.createWriteReply(key, value, !observed.equals(request));
+          ShardReply.Completed reply =
+              simulation.createWriteReply(key, value, !observed.equals(request));
           replies.add(timestamp -> sink.accept(reply.withTimestamp(timestamp)));
         });
     return replies.getFirst();

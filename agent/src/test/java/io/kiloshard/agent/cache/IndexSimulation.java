@@ -85,8 +85,7 @@ final class IndexSimulation {
                       changes.keySet().stream()
                           .map(
                               key ->
-                                  PageMessages.hashPartition(
-                                      key % PageSimulation.PARTITION_COUNT))
+                                  PageMessages.hashPartition(key % PageSimulation.PARTITION_COUNT))
                           .toList())
                   .thenCompose(_ -> storeEntries(changes))
                   .thenCompose(

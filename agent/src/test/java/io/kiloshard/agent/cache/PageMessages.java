@@ -1,46 +1,24 @@
 package io.kiloshard.agent.cache;
 
 import static io.kiloshard.agent.cache.PageSimulation.TABLE;
-import java.util.function.LongFunction;
-import io.kiloshard.core.catalog.TableName;
+
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.Effects;
-import io.kiloshard.core.shard.Isolation;
-import io.kiloshard.core.shard.PageCall;
-import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
-import io.kiloshard.core.shard.SortKey;
-import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.pgwire.value.PartitionHashes;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The requests and values of a {@link PageSimulation}. */

@@ -1,24 +1,21 @@
 package io.kiloshard.agent.cache;
 
 import static io.kiloshard.agent.cache.PageMessages.SETTINGS;
-import static io.kiloshard.agent.cache.PageMessages.hashPartition;
+import static io.kiloshard.agent.cache.PageMessages.createParameters;
 import static io.kiloshard.agent.cache.PageMessages.createRowScope;
 import static io.kiloshard.agent.cache.PageMessages.createWrite;
 import static io.kiloshard.agent.cache.PageMessages.decodePage;
-import static io.kiloshard.agent.cache.PageMessages.createParameters;
 import static io.kiloshard.agent.cache.PageMessages.encodeLong;
-import java.util.function.LongFunction;
+import static io.kiloshard.agent.cache.PageMessages.hashPartition;
+
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -45,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -331,7 +329,8 @@ class PageSimulation implements PageSource {
   }
 
   /** {@code beginCommit} gets the timestamp, and returns the agent's observation of the end. */
-  private void scheduleCommit(BucketSet buckets, Long key, Long value, LongFunction<Runnable> beginCommit) {
+  private void scheduleCommit(
+      BucketSet buckets, Long key, Long value, LongFunction<Runnable> beginCommit) {
     events.add(
         () -> {
           Runnable observeCommit = beginCommit.apply(++lastTimestamp);
@@ -504,5 +503,4 @@ class PageSimulation implements PageSource {
         List.of(),
         0);
   }
-
 }

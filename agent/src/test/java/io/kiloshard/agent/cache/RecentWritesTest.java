@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.catalog.TableName;
@@ -12,6 +11,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.WrittenRow;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RecentWritesTest {
@@ -26,7 +26,8 @@ class RecentWritesTest {
     recordWrite(PARTITION_HASH + 1, BucketSet.of(1), null, 2);
     recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, true), 3);
 
-    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), createOrder(0)))
+    assertThat(
+            writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), createOrder(0)))
         .isFalse();
   }
 
@@ -50,7 +51,8 @@ class RecentWritesTest {
       recordWrite(PARTITION_HASH + time % 100, BucketSet.of(1), createRow(8, true), time);
     }
 
-    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), createOrder(0)))
+    assertThat(
+            writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), createOrder(0)))
         .isFalse();
     assertLastConflict(createRow(6, true), 1);
   }
@@ -78,7 +80,8 @@ class RecentWritesTest {
     WrittenRow row = createRow(7, true);
     writes.recordWrite(PARTITION_HASH, BucketSet.of(1), row, /* time= */ 1, /* timestamp= */ 50);
 
-    assertThat(LongStream.of(CommitOrder.NO_TIMESTAMP, 49, 50, 51)
+    assertThat(
+            LongStream.of(CommitOrder.NO_TIMESTAMP, 49, 50, 51)
                 .mapToObj(timestamp -> new CommitOrder(0, 0, timestamp))
                 .map(order -> writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, order)))
         .containsExactly(true, true, false, false);
@@ -94,8 +97,11 @@ class RecentWritesTest {
   }
 
   private void assertLastConflict(WrittenRow row, long expectedTime) {
-    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, createOrder(expectedTime - 1))).isTrue();
-    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, createOrder(expectedTime))).isFalse();
+    assertThat(
+            writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, createOrder(expectedTime - 1)))
+        .isTrue();
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, createOrder(expectedTime)))
+        .isFalse();
   }
 
   private static WrittenRow createRow(int key, boolean isCanonical) {

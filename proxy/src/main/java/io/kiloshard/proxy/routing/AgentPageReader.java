@@ -178,19 +178,20 @@ public final class AgentPageReader {
         group -> {
           ShardRequest.ReadPage page =
               dispatcher.createPageRequest(group, call, rowCount, startTime);
-          ShardRequest request =
-              isShared ? createSharedRequest(routing, page) : page;
+          ShardRequest request = isShared ? createSharedRequest(routing, page) : page;
           return dispatcher
               .sendPageRequest(group, request)
               .thenApply(
                   reply -> {
-                    if (request instanceof ShardRequest.ReadSharedPage shared && reply instanceof ShardReply.Page rows) {
+                    if (request instanceof ShardRequest.ReadSharedPage shared
+                        && reply instanceof ShardReply.Page rows) {
                       getRelayChooser().recordPage(shared.cachingShardId(), rows.relayCount());
                     }
                     return new ShardResult(
-                          request.shardId(),
-                          group.getBuckets(),
-                          Result.ofRows(acceptReply(group, reply)));});
+                        request.shardId(),
+                        group.getBuckets(),
+                        Result.ofRows(acceptReply(group, reply)));
+                  });
         });
   }
 
@@ -212,7 +213,8 @@ public final class AgentPageReader {
   private RelayChooser getRelayChooser() {
     return dispatcher
         .getClient()
-        .getService(RelayChooser.class, client -> new RelayChooser(client.getView().proxyLoopCount));
+        .getService(
+            RelayChooser.class, client -> new RelayChooser(client.getView().proxyLoopCount));
   }
 
   private int findCachingShard(RoutingIndex routing) {
