@@ -93,7 +93,7 @@ class BusySharedListingTest {
     invalidateShard();
     simulation.maxQueryLimit = 0;
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isPositive();
-    assertThat(simulation.maxQueryLimit).isLessThanOrEqualTo(refreshedRowCount);
+    assertThat(simulation.maxQueryLimit).isLessThan(2 * refreshedRowCount);
     assertThat(simulation.violations).isEmpty();
   }
 

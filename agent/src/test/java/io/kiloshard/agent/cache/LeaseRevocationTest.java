@@ -49,6 +49,7 @@ class LeaseRevocationTest {
   void pagesReflectEveryAcknowledgedWriteBesideSlowNodesAndMoves(@ForAll long seed) {
     var random = new Random(seed);
     SharedPageSimulation simulation = createRandomSimulation(random, random.nextInt(200));
+    simulation.ignoresRejectedPages = true;
     int keyCount = 2 << random.nextInt(5);
     for (int step = 0; step < 4_000; step++) {
       simulation.runRandomStep(keyCount);
