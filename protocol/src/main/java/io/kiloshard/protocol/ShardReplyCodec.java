@@ -58,7 +58,8 @@ public final class ShardReplyCodec {
               reply.getPage().getQueriedShardIdsList(),
               reply.getPage().hasCommitAgeNanos()
                   ? reply.getPage().getCommitAgeNanos()
-                  : ShardReply.NO_COMMIT, reply.getPage().getRelayCount());
+                  : ShardReply.NO_COMMIT,
+              reply.getPage().getRelayCount());
       case PAGE_DECLINED ->
           new PageDeclined(
               ValueCodec.decodeBuckets(reply.getPageDeclined().getUnavailableBuckets()));
@@ -81,7 +82,8 @@ public final class ShardReplyCodec {
                   .setFetchedRowCount(page.fetchedRowCount())
                   .addAllQueriedShardIds(page.queriedShardIds())
                   .setCrossShardAgeNanos(page.crossShardAgeNanos())
-                  .setCommitAgeNanos(page.commitAgeNanos()).setRelayCount(page.relayCount()));
+                  .setCommitAgeNanos(page.commitAgeNanos())
+                  .setRelayCount(page.relayCount()));
       case PageDeclined(BucketSet buckets) ->
           builder.setPageDeclined(
               Replies.PageDeclined.newBuilder()

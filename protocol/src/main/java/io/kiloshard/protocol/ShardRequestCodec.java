@@ -53,7 +53,10 @@ public final class ShardRequestCodec {
       case DESCRIBE -> statements.decodeDescribe(shardId, request.getDescribe());
       case READ_PAGE -> pages.decodeRequest(request.getReadPage(), input);
       case READ_SHARED_PAGE ->
-          new ReadSharedPage(shardId, request.getCachingShardId(), pages.decodeRequest(request.getReadSharedPage(), input));
+          new ReadSharedPage(
+              shardId,
+              request.getCachingShardId(),
+              pages.decodeRequest(request.getReadSharedPage(), input));
       case FETCH -> {
         Requests.Fetch fetch = request.getFetch();
         yield new Fetch(
@@ -94,7 +97,10 @@ public final class ShardRequestCodec {
       case Execute execute -> builder.setExecute(statements.encodeExecute(execute));
       case Describe describe -> builder.setDescribe(statements.encodeDescribe(describe));
       case ReadPage read -> builder.setReadPage(pages.encodeRequest(read));
-      case ReadSharedPage read -> builder.setCachingShardId(read.cachingShardId()).setReadSharedPage(pages.encodeRequest(read.page()));
+      case ReadSharedPage read ->
+          builder
+              .setCachingShardId(read.cachingShardId())
+              .setReadSharedPage(pages.encodeRequest(read.page()));
       case Fetch fetch ->
           builder.setFetch(
               Requests.Fetch.newBuilder()

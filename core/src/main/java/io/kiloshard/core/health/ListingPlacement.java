@@ -33,7 +33,9 @@ public final class ListingPlacement {
   public static int findRelayBucket(
       RoutingTable routing, SlowMachines machines, int cachingShardId, int relayIndex) {
     return findCachingBucket(
-        routing, machines, Buckets.hashInteger(-1L - (long) relayIndex * Buckets.COUNT - cachingShardId));
+        routing,
+        machines,
+        Buckets.hashInteger(-1L - (long) relayIndex * Buckets.COUNT - cachingShardId));
   }
 
   /**

@@ -151,10 +151,12 @@ public sealed interface ShardReply {
       int fetchedRowCount,
       long crossShardAgeNanos,
       List<Integer> queriedShardIds,
-      long commitAgeNanos, int relayCount)
+      long commitAgeNanos,
+      int relayCount)
       implements ShardReply {
     public Page withRelayCount(int count) {
-      return new Page(rows, fetchedRowCount, crossShardAgeNanos, queriedShardIds, commitAgeNanos, count);
+      return new Page(
+          rows, fetchedRowCount, crossShardAgeNanos, queriedShardIds, commitAgeNanos, count);
     }
   }
 
