@@ -3,11 +3,14 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.core.routing.LoopAddress;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches the agents of a shard. */
 interface SubscriberNetwork extends AgentConnector {
   /** Returns the agents of the shard's primary and standbys, or none if the shard is unknown. */
   List<LoopAddress> listAgents(int shardId);
+
+  @Nullable LoopAddress findPrimaryAgent(int shardId);
 
   Set<LoopAddress> listAllAgents();
 
