@@ -52,6 +52,8 @@ The first sample pays for waking both threads. Sampling uses the ID servers' RPC
 **A proxy checks its clock against every reply.** Pages of several agents use the proxy's interval as their start. A frozen counter would make an agent skip a pending write, so
 replies carry the agent's `earliest`, and a page whose start is contradicted is read from the shards. A freeze that is shorter than the reply's trip plus the interval goes unnoticed.
 
+**The width limit was too low.** It was 10 ms, as in the text above. [At full size](full-size-with-timestamps.md), overloaded VMs crossed it every few seconds, and the cuts that followed stalled all shards. It is now 50 ms.
+
 ## The model
 
 `TimestampSimulationTest` runs the real estimator, sources and wait rules under writes, current reads and reads at a timestamp, some of them delayed by 3 s. Faults are

@@ -127,6 +127,7 @@ public final class VerificationRound {
             client.executeStatement(sql);
           }
           index++;
+          deadlineNanos = history.getElapsedNanos() + RECOVERY_TIMEOUT.toNanos();
         } catch (SQLException e) {
           if (!VerificationReport.isExpectedError(String.valueOf(e.getSQLState()), e.toString())
               || history.getElapsedNanos() > deadlineNanos) {
