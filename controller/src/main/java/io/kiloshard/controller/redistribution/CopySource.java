@@ -1,0 +1,101 @@
+package io.kiloshard.controller.redistribution;
+
+import io.kiloshard.controller.redistribution.CopyLayout.Projection;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.postgres.Queries;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.replication.ChangeEvent;
+import io.kiloshard.replication.ChangeStream;
+import io.kiloshard.replication.PageScan;
+import io.kiloshard.replication.RunningChecksum;
+import io.kiloshard.replication.SnapshotFollower;
+import io.kiloshard.replication.SourceSnapshot;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+
+/** One shard's rows of the table, under a series of snapshots whose differences are known. */
+final class CopySource {
+  final ShardInfo shard;
+  final List<Projection> projections;
+  final PageScan scan;
+  final RunningChecksum checksum;
+  private final SnapshotFollower<ChangeEvent.RowChange> follower;
+  private Connection reader;
+  private Connection previousReader;
+
+  /**
+   * Waits for the shard's open write transactions.
+   *
+   * @param markerConnection an autocommit connection to the shard, unused during a catch-up
+   */
+  CopySource(
+      ShardInfo shard,
+      ShardConnections connections,
+      Connection markerConnection,
+      CopyLayout layout,
+      ChangedKeys changedKeys,
+      long rangeNanos)
+      throws SQLException {
+    this.shard = shard;
+    BucketSet buckets = layout.plan().getBuckets(shard.id());
+    projections = layout.listProjections(buckets);
+    reader = openReader(connections);
+    previousReader = openReader(connections);
+    var stream =
+        new ChangeStream(
+            connections.openReplicationConnection(shard),
+            "kiloshard_placement_" + UUID.randomUUID().toString().replace("-", ""),
+            "kiloshard_moves");
+    Queries.execute(
+        reader, "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(stream.createTemporarySlot()));
+    follower =
+        new SnapshotFollower<>(
+            stream,
+            SourceSnapshot.querySnapshot(reader),
+            sql -> Queries.execute(markerConnection, sql),
+            changedKeys);
+    scan = new PageScan(reader, layout.plan().source().name(), rangeNanos);
+    checksum =
+        new RunningChecksum(
+            layout.plan().source().name(),
+            layout.formatValues(),
+            layout.formatSourceRows(buckets),
+            rangeNanos);
+  }
+
+  private Connection openReader(ShardConnections connections) throws SQLException {
+    Connection connection = connections.openMoverConnection(shard);
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+    return connection;
+  }
+
+  /** Returns the connection with the newest snapshot. */
+  Connection getReader() {
+    return reader;
+  }
+
+  /** Takes a new snapshot, and reports the changes up to it. The old one stays open. */
+  void advanceSnapshot() throws SQLException, InterruptedException {
+    Connection next = previousReader;
+    previousReader = reader;
+    reader = next;
+    follower.catchUp(reader);
+  }
+
+  void correctChecksum(String condition) throws SQLException {
+    checksum.subtractRows(previousReader, condition);
+    checksum.addRows(reader, condition);
+  }
+
+  void releaseOldSnapshot() throws SQLException {
+    previousReader.commit();
+  }
+
+  boolean hasDeferredChanges() {
+    return follower.hasDeferredChanges();
+  }
+}
