@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.kiloshard</groupId>
+      <artifactId>kiloshard-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kiloshard</groupId>
       <artifactId>kiloshard-core</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
@@ -29,7 +34,6 @@
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
-      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package io.kiloshard.controller;
 
+import io.kiloshard.controller.redistribution.PlacementRunner;
 import io.kiloshard.controller.admin.AdminService;
 import io.kiloshard.controller.backup.BackupService;
 import io.kiloshard.controller.backup.RestoredState;
@@ -151,6 +152,9 @@ public final class ControllerServer implements AutoCloseable {
             Thread.ofVirtual().name("replication").start(replication::runAsLeader),
             Thread.ofVirtual().name("machine-monitor").start(machines::runAsLeader),
             Thread.ofVirtual().name("backup").start(backups::runAsLeader),
+            new PeriodicTask(
+                    ROUND_INTERVAL, new PlacementRunner(config, state, loadMonitor, client)::runStep)
+                .startThread("placement"),
             startJob("shard-creation", ROUND_INTERVAL, lifecycle::createShards),
             startJob("shard-removal", REMOVAL_INTERVAL, lifecycle::removeDrainedShards),
             new PeriodicTask(ROUND_INTERVAL, scheduler::runRound).startThread("move-scheduler"));

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy;
 
+import io.kiloshard.proxy.ddl.PlacementRequests;
+import io.kiloshard.proxy.ddl.PlacementService;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -101,6 +103,7 @@ public final class ProxyServer implements AutoCloseable {
     methods.registerMethod(
         ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
     MembershipService.registerMethods(methods, config, shardClient);
+    PlacementService.registerMethods(methods, new OwnerSession(config, shardClient));
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
         new SqlListener(
@@ -136,7 +139,7 @@ public final class ProxyServer implements AutoCloseable {
     metrics.close();
   }
 
-  private static Map<EventLoop, SessionServices> createServices(
+  private Map<EventLoop, SessionServices> createServices(
       ClusterConfig config,
       EventLoopGroup group,
       ClusterView view,
@@ -144,7 +147,7 @@ public final class ProxyServer implements AutoCloseable {
       TemporarySchemaCleaner schemaCleaner,
       ReplicationSlots slots) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
-    var ddlEngine = new DdlEngine();
+    var ddlEngine = new DdlEngine(new PlacementRequests(metadata));
     var settingResolver = new SettingResolver(config);
     var resultMemory = new ResultMemory(Runtime.getRuntime().maxMemory());
     var services = new HashMap<EventLoop, SessionServices>();

@@ -1,5 +1,6 @@
 package io.kiloshard.replication;
 
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import java.nio.ByteBuffer;
@@ -40,6 +41,18 @@ public final class ChangedRows {
   private static final int MAX_VALUE_CHARACTERS = 1 << 20;
 
   private static final int MAX_VALUE_COUNT = 60_000;
+
+  private static final Set<Integer> FAST_TYPES =
+      Set.of(
+          TypeOids.INT2,
+          TypeOids.INT4,
+          TypeOids.INT8,
+          TypeOids.UUID,
+          TypeOids.DATE,
+          TypeOids.TIMESTAMP,
+          TypeOids.TIMESTAMPTZ,
+          TypeOids.VARCHAR,
+          TypeOids.TEXT);
 
   private final MessageDigest digest = createDigest();
   private final List<String> columnNames;
@@ -111,6 +124,11 @@ public final class ChangedRows {
                     keyNames.contains(name) ? keyNames : List.of(name), new ValueList()));
   }
 
+  /** Comparing such a column is much faster than hashing a row, even without an index. */
+  public static boolean hasFastComparison(Column column) {
+    return FAST_TYPES.contains(column.typeOid());
+  }
+
   public void addRows(ChangeEvent.RowChange change) {
     var newRow = new HashMap<>(change.oldRow());
     newRow.putAll(change.newRow());
@@ -133,11 +151,16 @@ public final class ChangedRows {
     hashes.set(0, HASH_MASK);
   }
 
-  private void addRow(Map<String, @Nullable String> row) {
+  /** The conditions of two sets match no common row if their rows have different hashes. */
+  public int computeHash(Map<String, @Nullable String> row) {
     for (String name : columnNames) {
       digest.update(Objects.requireNonNullElse(row.get(name), "").getBytes(StandardCharsets.UTF_8));
     }
-    hashes.set(ByteBuffer.wrap(digest.digest()).getInt() & HASH_MASK);
+    return ByteBuffer.wrap(digest.digest()).getInt() & HASH_MASK;
+  }
+
+  public void addRow(Map<String, @Nullable String> row) {
+    hashes.set(computeHash(row));
     valuesByColumns.forEach((names, list) -> list.addValue(names, row));
     Collection<ValueList> lists = valuesByColumns.values();
     while (exceedsLimits(MAX_VALUE_COUNT, MAX_VALUE_CHARACTERS)) {

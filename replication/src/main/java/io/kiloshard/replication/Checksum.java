@@ -24,7 +24,7 @@ public record Checksum(long rowCount, BigDecimal hashSum) {
     }
   }
 
-  Checksum add(Checksum other) {
+  public Checksum add(Checksum other) {
     return new Checksum(rowCount + other.rowCount, hashSum.add(other.hashSum));
   }
 

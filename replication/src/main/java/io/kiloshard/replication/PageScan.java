@@ -46,6 +46,11 @@ public final class PageScan {
     return nextPage == endPage;
   }
 
+  /** Returns the share of the pages that have been read. */
+  public double getProgress() {
+    return isComplete() ? 1 : (double) nextPage / endPage;
+  }
+
   /** Reads at least one remaining range, and further ones until {@code deadlineNanos}. */
   public void readRanges(Connection connection, long deadlineNanos, RangeReader reader)
       throws SQLException, InterruptedException, ExecutionException {

@@ -39,6 +39,10 @@ public final class RunningChecksum {
     return scan != null && scan.isComplete();
   }
 
+  public double getProgress() {
+    return scan == null ? 0 : scan.getProgress();
+  }
+
   public Checksum getTotal() {
     return total;
   }

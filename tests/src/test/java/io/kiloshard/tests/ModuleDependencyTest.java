@@ -36,7 +36,7 @@ class ModuleDependencyTest {
     "replication, core pgwire",
     "agent, core protocol pgwire metadata replication",
     "proxy, core protocol pgwire sql metadata id replication",
-    "controller, core sql metadata",
+    "controller, core sql metadata replication",
     "bench, core pgwire",
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {

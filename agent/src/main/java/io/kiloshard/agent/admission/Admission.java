@@ -271,6 +271,10 @@ public final class Admission implements BucketGate.Request, Runnable {
     } else if (request.catalogVersion() > version
         || request.buckets().isEmpty() && !catalog.shardIds().contains(request.shardId())) {
       reject(new NotExecuted(Reason.UNAVAILABLE));
+    } else if (owner
+        .getIsolationCheck()
+        .predatesPlacement(statement, shard.barrier().getPlacementChanges())) {
+      reject(new NotExecuted(Reason.SNAPSHOT_LOST));
     } else {
       statement.admittedCatalog = catalog;
       return true;

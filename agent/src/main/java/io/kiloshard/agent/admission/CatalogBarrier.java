@@ -46,6 +46,7 @@ public final class CatalogBarrier {
   private final PageCache pageCache;
   private final Queue<HeldAction> heldActions = new ArrayDeque<>();
   private final Queue<CompletableFuture<Void>> drainWaiters = new ArrayDeque<>();
+  private final PlacementChanges placementChanges = new PlacementChanges();
   private int changeCount;
   private int schemaChangeCount;
   private int activeBatchCount;
@@ -91,12 +92,16 @@ public final class CatalogBarrier {
 
   /** Runs a commit that may change the catalog, and loads the catalog before it returns. */
   public CompletableFuture<ShardReply> commitCatalogChange(
-      boolean changesSchema, Supplier<CompletableFuture<ShardReply>> commit) {
+      boolean changesSchema, long timestamp, Supplier<CompletableFuture<ShardReply>> commit) {
     changeCount++;
     schemaChangeCount += changesSchema ? 1 : 0;
     return (changesSchema ? drainBatches() : CompletableFuture.allOf())
         .thenCompose(_ -> commit.get())
-        .thenCompose(reply -> reloadCatalog(changesSchema).thenApply(_ -> reply));
+        .thenCompose(reply -> reloadCatalog(changesSchema, timestamp).thenApply(_ -> reply));
+  }
+
+  PlacementChanges getPlacementChanges() {
+    return placementChanges;
   }
 
   /** Whether a change since the statement's admission can affect its plan. */
@@ -159,10 +164,10 @@ public final class CatalogBarrier {
   }
 
   /** The pool has no superuser backend as a rule, and statements would wait while one starts. */
-  private CompletableFuture<Void> reloadCatalog(boolean changesSchema) {
+  private CompletableFuture<Void> reloadCatalog(boolean changesSchema, long timestamp) {
     return CompletableFuture.supplyAsync(
             this::readSchema, task -> runtime.startThread("catalog-reload", task))
-        .thenAcceptAsync(schema -> lowerBarrier(schema, changesSchema), runtime.getEventLoop());
+        .thenAcceptAsync(schema -> lowerBarrier(schema, changesSchema, timestamp), runtime.getEventLoop());
   }
 
   private Schema readSchema() {
@@ -175,7 +180,7 @@ public final class CatalogBarrier {
     }
   }
 
-  private void lowerBarrier(Schema schema, boolean changesSchema) {
+  private void lowerBarrier(Schema schema, boolean changesSchema, long timestamp) {
     if (!runtime.isOpen()) {
       throw runtime.createClosedError();
     }
@@ -193,6 +198,7 @@ public final class CatalogBarrier {
               !statement.isBookkeeping()
                   && statement.effects().mayBeAffected(previous, catalog, _ -> true));
       pageCache.adoptCatalog(catalog);
+      placementChanges.recordCatalog(previous, catalog, timestamp);
     }
     changeCount--;
     schemaChangeCount -= changesSchema ? 1 : 0;

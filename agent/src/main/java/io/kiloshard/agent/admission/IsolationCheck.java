@@ -1,5 +1,7 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.agent.isolation.Cut;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.isolation.WriteSet;
@@ -29,6 +31,9 @@ public final class IsolationCheck {
   /** The rows that a transaction's own snapshot cannot serve. Null before it is taken. */
   private @Nullable List<WriteSet> unresolvedWrites;
 
+  /** A time before the transaction's own snapshot. */
+  private long snapshotNanos;
+
   private final List<Runnable> snapshotReleases = new ArrayList<>(0);
 
   public IsolationCheck(ShardIsolation isolation) {
@@ -57,6 +62,17 @@ public final class IsolationCheck {
     } else {
       passFences(statement, true, action);
     }
+  }
+
+  /** Tests whether the statement's snapshot can be older than the placement of a table it uses. */
+  boolean predatesPlacement(PendingStatement statement, PlacementChanges changes) {
+    Cut cut = statement.cut;
+    if (cut != null) {
+      return changes.hasChangeAfter(
+          statement.getFootprint().tables(), cut.creationNanos, cut.getMaxTimestamp());
+    }
+    return unresolvedWrites != null
+        && changes.hasChangeAfter(statement.getFootprint().tables(), snapshotNanos, Long.MAX_VALUE);
   }
 
   /** Must be called when the transaction has ended. */
@@ -121,6 +137,7 @@ public final class IsolationCheck {
   private void checkOwnSnapshot(PendingStatement statement, Runnable action) {
     List<WriteSet> unresolved = unresolvedWrites;
     if (unresolved == null) {
+      snapshotNanos = Environment.getNanos();
       statement.runAfter(
           isolation.passAllFences().thenAccept(writes -> unresolvedWrites = writes), action);
     } else if (unresolved.stream().anyMatch(writes -> writes.overlaps(statement.getFootprint()))) {

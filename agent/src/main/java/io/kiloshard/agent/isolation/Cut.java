@@ -18,7 +18,7 @@ public final class Cut {
   final ReserveCut request;
   final Object origin;
 
-  final long creationNanos = Environment.getNanos();
+  public final long creationNanos = Environment.getNanos();
 
   /** Completes when the cut stops holding commits. */
   final CompletableFuture<Void> holdEnd = new CompletableFuture<>();
@@ -57,10 +57,16 @@ public final class Cut {
   }
 
   /** Makes a retained snapshot readable, except for the rows of {@code unresolved}. */
-  public void adoptSnapshot(String name, List<WriteSet> unresolved) {
+  public void adoptSnapshot(String name, long timestamp, List<WriteSet> unresolved) {
+    minTimestamp = timestamp + 1;
     snapshotName = name;
     unresolvedWrites.addAll(unresolved);
     isTaken = true;
+  }
+
+  /** Returns the timestamp up to which the cut has all commits. */
+  public long getMaxTimestamp() {
+    return minTimestamp - 1;
   }
 
   /** Completes when {@link #getSnapshotName} can be imported, or with false. */

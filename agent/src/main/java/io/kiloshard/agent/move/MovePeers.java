@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.move.StartMove;
 import io.kiloshard.agent.backend.BackendProfile;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.isolation.ShardIsolation;
@@ -22,7 +23,6 @@ import org.slf4j.LoggerFactory;
 final class MovePeers {
   static final String BEGIN_IMPORT = "move.begin_import";
   static final String CHECK_IMPORT = "move.check_import";
-  static final String GET_STREAM_COUNT = "move.get_stream_count";
   static final String WARM_TARGET = "move.warm_target";
   static final String ACTIVATE = "move.activate";
   static final String IS_ABANDONED = "move.is_abandoned";
@@ -65,7 +65,7 @@ final class MovePeers {
 
   /** Returns the copy streams that the target's host allows each import. */
   double fetchStreamCount(MoveAttempt attempt) {
-    return callAgent(attempt.targetShardId(), GET_STREAM_COUNT, new Empty(), Double.class, TIMEOUT);
+    return callAgent(attempt.targetShardId(), StartMove.STREAM_COUNT_METHOD, new Empty(), Double.class, TIMEOUT);
   }
 
   /** A failure leaves the target cold, and the next step detects a lost one. */

@@ -63,19 +63,6 @@ record MovingTable(
   /** The text of 1,600 columns with strings of this length stays below PostgreSQL's 1 GB. */
   static final int MAX_SHORT_STRING_BYTES = 64 * 1024;
 
-  /** Comparing these is much faster than hashing a row, even without an index. */
-  private static final Set<Integer> FAST_TYPES =
-      Set.of(
-          TypeOids.INT2,
-          TypeOids.INT4,
-          TypeOids.INT8,
-          TypeOids.UUID,
-          TypeOids.DATE,
-          TypeOids.TIMESTAMP,
-          TypeOids.TIMESTAMPTZ,
-          TypeOids.VARCHAR,
-          TypeOids.TEXT);
-
   private static final String DESCRIBE_SQL =
       """
       WITH RECURSIVE follower(table_oid, is_delete_only) AS (
@@ -243,7 +230,7 @@ record MovingTable(
   }
 
   private boolean isSearchable(String name) {
-    return FAST_TYPES.contains(table.findColumn(name).orElseThrow().typeOid())
+    return ChangedRows.hasFastComparison(table.findColumn(name).orElseThrow())
         || !inexactColumns.contains(name)
             && !compositeColumns.contains(name)
             && table.indexes().stream().anyMatch(index -> index.getColumnNames().contains(name));

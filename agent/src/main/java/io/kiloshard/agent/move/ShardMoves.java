@@ -77,7 +77,7 @@ public final class ShardMoves {
             MovePeers.BeginImport.class,
             request -> shards.apply(request.attempt().targetShardId()).beginImport(request))
         .registerMethod(
-            MovePeers.GET_STREAM_COUNT, Empty.class, _ -> scheduler.getStreamsPerImport())
+            StartMove.STREAM_COUNT_METHOD, Empty.class, _ -> scheduler.getStreamsPerImport())
         .registerMethod(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,

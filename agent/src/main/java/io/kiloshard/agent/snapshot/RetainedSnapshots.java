@@ -195,7 +195,7 @@ public final class RetainedSnapshots {
                     snapshots.canConstruct() ? Reason.SNAPSHOT_LOST : Reason.NO_TIMESTAMP_READS);
               }
               retainedCounter.increment();
-              cut.adoptSnapshot(snapshot.get().getName(), entry.unresolvedWrites);
+              cut.adoptSnapshot(snapshot.get().getName(), timestamp, entry.unresolvedWrites);
               return createReply(timestamp);
             });
   }

@@ -535,7 +535,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
       return commit.get();
     }
     shard.recordCatalogCommit(timestamp);
-    return shard.barrier().commitCatalogChange(changesSchema, commit);
+    return shard.barrier().commitCatalogChange(changesSchema, timestamp, commit);
   }
 
   private ShardReply translateErrors(ShardReply reply) {

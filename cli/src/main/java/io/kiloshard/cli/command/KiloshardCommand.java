@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       RebalanceCommand.class,
       BucketCommand.class,
       MovesCommand.class,
+      PlacementCommand.class,
       BackupCommand.class,
       NodeCommand.class,
       QueryCommand.class,

@@ -49,6 +49,7 @@ final class StatusCommand implements Callable<Integer> {
           List.of(),
           MovePlan.EMPTY,
           List.of(),
+          List.of(),
           Map.of(),
           List.of(),
           List.of(),
@@ -280,6 +281,17 @@ final class StatusCommand implements Callable<Integer> {
                 move.buckets().size(),
                 move.phase(),
                 move.copiedRowCount()));
+    TextTable.printTable(
+        output,
+        List.of("PLACEMENT CHANGE", "TO", "PHASE", "PAGES READ", "ROWS COPIED"),
+        status.placementChanges(),
+        change ->
+            List.of(
+                change.table(),
+                change.options(),
+                change.errorFields() == null ? change.phase() : "STOPPING",
+                change.percent() + "%",
+                change.copiedRowCount()));
     TextTable.printTable(
         output,
         List.of("UNRESOLVED TRANSACTION", "SHARD", "DECISION SHARD"),

@@ -51,6 +51,11 @@ public final class AdminRequests {
     public static final String METHOD = "controller.throttle_moves";
   }
 
+  /** Stops the placement changes of {@code table}, which is a name with or without its schema. */
+  public record CancelPlacementChange(String table) {
+    public static final String METHOD = "controller.cancel_placement_change";
+  }
+
   /** Drops all requested moves, and the removal of every shard that still owns buckets. */
   public record CancelAllMoves() {
     public static final String METHOD = "controller.cancel_moves";

@@ -1,5 +1,7 @@
 package io.kiloshard.controller.admin;
 
+import io.kiloshard.core.placement.PlacementJob;
+import io.kiloshard.controller.admin.AdminRequests.CancelPlacementChange;
 import io.kiloshard.controller.admin.AdminRequests.AddShards;
 import io.kiloshard.controller.admin.AdminRequests.AddStandby;
 import io.kiloshard.controller.admin.AdminRequests.CancelAllMoves;
@@ -56,6 +58,8 @@ public final class AdminService {
             ThrottleMoves.METHOD,
             ThrottleMoves.class,
             request -> updatePlan(plan -> plan.withMaxRowsPerSecond(request.maxRowsPerSecond())))
+        .registerMethod(
+            CancelPlacementChange.METHOD, CancelPlacementChange.class, this::cancelPlacementChange)
         .registerMethod(CancelAllMoves.METHOD, CancelAllMoves.class, _ -> cancelMoves());
   }
 
@@ -146,6 +150,26 @@ public final class AdminService {
                         table.findShard(move.getValue()).orElseThrow().name()))
             .toList();
     return new RebalancePlan(moves, placement.criterion(), placement.isDiskLimited());
+  }
+
+  private Empty cancelPlacementChange(CancelPlacementChange request) {
+    List<PlacementJob> jobs =
+        state.readPlacementJobs().listUnfinished().stream()
+            .filter(
+                job ->
+                    List.of(job.table().name(), job.table().toString()).contains(request.table()))
+            .toList();
+    checkRequest(!jobs.isEmpty(), "table " + request.table() + " has no placement change");
+    checkRequest(
+        jobs.stream().map(PlacementJob::table).distinct().count() == 1,
+        "several schemas have a placement change of " + request.table());
+    var error =
+        new SqlException(
+            SqlState.QUERY_CANCELED, "the placement change was cancelled by an administrator");
+    for (PlacementJob job : jobs) {
+      state.updatePlacementJobs(stored -> stored.changeJob(job.id(), old -> old.withError(error)));
+    }
+    return new Empty();
   }
 
   private Empty cancelMoves() {

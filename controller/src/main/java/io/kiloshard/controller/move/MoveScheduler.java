@@ -140,7 +140,7 @@ public final class MoveScheduler {
         new LinkedHashMap<>(
             round.selectAttempts(
                 maxPairsPerShard,
-                takeStartPermits(table),
+                state.getCachedPlacementJobs().delaysMoves() ? 0 : takeStartPermits(table),
                 loadMonitor.getLoad().computeRelativeLoads(table)));
     // Each request carries the routing table, and a running attempt only needs it for a new rate.
     attempts

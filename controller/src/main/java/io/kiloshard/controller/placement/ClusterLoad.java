@@ -83,7 +83,7 @@ public record ClusterLoad(
     return loads;
   }
 
-  static String getHost(ShardInfo shard) {
+  public static String getHost(ShardInfo shard) {
     return shard.getPrimaryNode().address().host();
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.redistribution;
 
+import java.util.concurrent.TimeUnit;
 import io.kiloshard.controller.redistribution.CopyLayout.Projection;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.postgres.Queries;
@@ -25,6 +26,8 @@ final class CopySource {
   private final SnapshotFollower<ChangeEvent.RowChange> follower;
   private Connection reader;
   private Connection previousReader;
+  private long lastRangeNanos = System.nanoTime();
+  private long lastRangeRowCount;
 
   /**
    * Waits for the shard's open write transactions.
@@ -93,6 +96,31 @@ final class CopySource {
 
   void releaseOldSnapshot() throws SQLException {
     previousReader.commit();
+  }
+
+  /** Ends the newest snapshot, whose lock on the table would block the cutover. */
+  void releaseSnapshot() throws SQLException {
+    reader.commit();
+  }
+
+  void recordRange(long startNanos, long rowCount) {
+    lastRangeNanos = startNanos;
+    lastRangeRowCount = rowCount;
+  }
+
+  /**
+   * Waits until the last range is within {@code maxRowsPerSecond}, unless that is 0. Returns false
+   * if {@code deadlineNanos} comes first.
+   */
+  boolean waitForRate(int maxRowsPerSecond, long deadlineNanos) throws InterruptedException {
+    long endNanos =
+        lastRangeNanos
+            + (maxRowsPerSecond == 0
+                ? 0
+                : TimeUnit.SECONDS.toNanos(lastRangeRowCount) / maxRowsPerSecond);
+    boolean isInTime = endNanos - deadlineNanos < 0;
+    TimeUnit.NANOSECONDS.sleep((isInTime ? endNanos : deadlineNanos) - System.nanoTime());
+    return isInTime;
   }
 
   boolean hasDeferredChanges() {

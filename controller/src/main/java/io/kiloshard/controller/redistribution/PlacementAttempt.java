@@ -179,7 +179,6 @@ final class PlacementAttempt {
         .noneMatch(stored -> stored.errorFields() == null && !stored.isFinished())) {
       throw new SQLException("the job has been stopped");
     }
-    copy.releaseLocks();
     services.proxy().callProxy(PlacementCutover.LOCK_METHOD, cutover, Empty.class);
     long lockedNanos = System.nanoTime();
     copy.finishCopy(cutover.lockId());

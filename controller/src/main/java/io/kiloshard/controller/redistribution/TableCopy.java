@@ -28,7 +28,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.postgresql.copy.CopyOut;
@@ -51,6 +50,9 @@ final class TableCopy {
   private final Set<CopyTarget> targets = checksumsByTarget.keySet();
   private final List<List<CopyTarget>> targetsByBucket = new ArrayList<>();
   private final AtomicLong copiedRowCount = new AtomicLong();
+
+  /** From then on, a catch-up corrects no checksum and leaves no snapshot open. */
+  private volatile boolean isCompared;
 
   /** Creates the empty copies on {@code shards}, and starts to follow the table's changes. */
   TableCopy(
@@ -122,22 +124,23 @@ final class TableCopy {
         sources,
         source -> {
           while (!source.scan.isComplete()
-              && source.waitForRate(deadlineNanos)
+              && source.waitForRate(maxRowsPerSecond, deadlineNanos)
               && throttle.waitForCapacity(deadlineNanos)) {
             source.scan.readRanges(
                 source.getReader(),
                 System.nanoTime(),
                 range -> {
+                  long startNanos = System.nanoTime();
                   long rowCount = copyRows(source, range, /* isCharged= */ true);
                   copiedRowCount.addAndGet(rowCount);
-                  source.chargeRows(rowCount, maxRowsPerSecond);
+                  source.recordRange(startNanos, rowCount);
                 });
           }
         });
   }
 
-  /** Takes new snapshots, and replaces the rows that have changed. Returns whether any had. */
-  boolean catchUp() throws SQLException, InterruptedException {
+  /** Takes new snapshots, and replaces the rows that have changed. */
+  void catchUp() throws SQLException, InterruptedException {
     runConcurrently(sources, CopySource::advanceSnapshot);
     // A row can have left one shard for another, so each condition applies to all of them.
     List<String> conditions = changedKeys.takeConditions();
@@ -150,12 +153,19 @@ final class TableCopy {
                 source,
                 " AND " + condition + source.scan.formatScannedCondition(),
                 /* isCharged= */ false);
-            source.correctChecksum(condition);
+            if (!isCompared) {
+              source.correctChecksum(condition);
+            }
           });
-      runConcurrently(targets, target -> getChecksum(target).addRows(target.connection, condition));
+      if (!isCompared) {
+        runConcurrently(
+            targets, target -> getChecksum(target).addRows(target.connection, condition));
+      }
     }
     runConcurrently(sources, CopySource::releaseOldSnapshot);
-    return !conditions.isEmpty();
+    if (isCompared) {
+      runConcurrently(sources, CopySource::releaseSnapshot);
+    }
   }
 
   private void deleteRows(String condition) throws SQLException, InterruptedException {
@@ -163,7 +173,9 @@ final class TableCopy {
     runConcurrently(
         targets,
         target -> {
-          getChecksum(target).subtractRows(target.connection, condition);
+          if (!isCompared) {
+            getChecksum(target).subtractRows(target.connection, condition);
+          }
           claims.addAll(target.deleteRows(condition));
         });
     Map<CopyTarget, List<Claim>> claimsByTarget =
@@ -299,18 +311,18 @@ final class TableCopy {
             DATA_CORRUPTED, actual.formatDifference(plan.source().name(), expected));
       }
     }
+    isCompared = true;
   }
 
   void checkStorageVersions() throws SQLException, InterruptedException {
     runConcurrently(targets, CopyTarget::checkStorageVersion);
   }
 
-  /** Copies the last changes while writes are held, and releases this attempt's table locks. */
+  /** Copies the last changes while writes are held. */
   void finishCopy(UUID lockId) throws SQLException, InterruptedException {
     do {
       catchUp();
     } while (sources.stream().anyMatch(CopySource::hasDeferredChanges));
-    compareChecksums();
     runConcurrently(targets, target -> target.markComplete(lockId));
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.state;
 
+import io.kiloshard.core.placement.PlacementJobs;
 import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -27,6 +28,7 @@ public final class ClusterState {
   private volatile @Nullable RoutingTable cachedTable;
   private volatile SlotRegistry cachedSlots = SlotRegistry.EMPTY;
   private volatile MovePlan cachedPlan = MovePlan.EMPTY;
+  private volatile PlacementJobs cachedPlacementJobs = PlacementJobs.EMPTY;
   private volatile JobErrors cachedJobErrors = JobErrors.EMPTY;
   private volatile SlowMachines cachedSlowMachines = SlowMachines.NONE;
 
@@ -35,6 +37,8 @@ public final class ClusterState {
     store.watchRoutingTable(table -> cachedTable = table);
     store.watchRecord(SlotRegistry.RECORD_PATH, SlotRegistry.class, slots -> cachedSlots = slots);
     store.watchRecord(PLAN_PATH, MovePlan.class, plan -> cachedPlan = plan);
+    store.watchRecord(
+        PlacementJobs.RECORD_PATH, PlacementJobs.class, jobs -> cachedPlacementJobs = jobs);
     store.watchRecord(JOB_ERRORS_PATH, JobErrors.class, errors -> cachedJobErrors = errors);
     store.watchRecord(SlowMachines.PATH, SlowMachines.class, slow -> cachedSlowMachines = slow);
   }
@@ -81,6 +85,21 @@ public final class ClusterState {
 
   public MovePlan getCachedPlan() {
     return cachedPlan;
+  }
+
+  public PlacementJobs getCachedPlacementJobs() {
+    return cachedPlacementJobs;
+  }
+
+  public PlacementJobs readPlacementJobs() {
+    return store
+        .readRecord(PlacementJobs.RECORD_PATH, PlacementJobs.class)
+        .map(Versioned::value)
+        .orElse(PlacementJobs.EMPTY);
+  }
+
+  public void updatePlacementJobs(UnaryOperator<PlacementJobs> change) {
+    store.updateRecord(PlacementJobs.RECORD_PATH, PlacementJobs.class, change);
   }
 
   public Map<String, String> getCachedJobErrors() {

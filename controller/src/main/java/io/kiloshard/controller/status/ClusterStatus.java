@@ -1,5 +1,6 @@
 package io.kiloshard.controller.status;
 
+import io.kiloshard.core.placement.PlacementJob;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.stream.SlotStatus;
@@ -21,6 +22,7 @@ public record ClusterStatus(
     List<Shard> shards,
     MovePlan plan,
     List<Move> moves,
+    List<PlacementJob> placementChanges,
     Map<String, String> jobErrors,
     List<Transaction> unresolvedTransactions,
     List<OldTransaction> oldTransactions,
@@ -106,6 +108,15 @@ public record ClusterStatus(
         obstacles.add("waiting for " + shard.name() + ", which is not serving");
       } else if (shard.lastMoveError() != null && (isSource || shard.foreignBucketCount() > 0)) {
         obstacles.add(shard.name() + " retries after: " + shard.lastMoveError());
+      }
+    }
+    for (PlacementJob change : placementChanges) {
+      if (change.waitReason() != null) {
+        obstacles.add(
+            "the placement change of %s waits: %s".formatted(change.table(), change.waitReason()));
+      }
+      if (change.delaysMoves() && plan.hasWork()) {
+        obstacles.add("moves wait for the placement change of " + change.table());
       }
     }
     for (Move move : moves) {

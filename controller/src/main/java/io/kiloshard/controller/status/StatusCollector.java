@@ -64,6 +64,7 @@ public final class StatusCollector {
             .toList(),
         plan,
         describeMoves(table, reports),
+        (isConnected ? state.readPlacementJobs() : state.getCachedPlacementJobs()).listUnfinished(),
         state.getCachedJobErrors(),
         listTransactions(table),
         listOldTransactions(table),

@@ -16,5 +16,8 @@ public record StartMove(
     BucketSet buckets,
     RoutingTable routingTable,
     int maxRowsPerSecond) {
+  /** Returns the copy streams that an agent's host allows to a further copy, as a Double. */
+  public static final String STREAM_COUNT_METHOD = "move.get_stream_count";
+
   public static final String METHOD = "move.start";
 }

@@ -43,6 +43,11 @@ public record PlacementJob(
     return phase == Phase.DONE || phase == Phase.FAILED;
   }
 
+  /** Tests whether the job has copies that a bucket move would invalidate. */
+  public boolean delaysMoves() {
+    return !isFinished() && phase != Phase.WAITING && errorFields == null;
+  }
+
   public PlacementJob withProgress(
       Phase newPhase, int newPercent, long newRowCount, @Nullable String newWaitReason) {
     return isFinished()

@@ -45,10 +45,8 @@ public record PlacementJobs(int formatVersion, List<PlacementJob> jobs) {
                     .findAny());
   }
 
-  /** Tests whether a job has copies that a bucket move would invalidate. */
   public boolean delaysMoves() {
-    return listUnfinished().stream()
-        .anyMatch(job -> job.phase() != PlacementJob.Phase.WAITING && job.errorFields() == null);
+    return jobs.stream().anyMatch(PlacementJob::delaysMoves);
   }
 
   /** Adds {@code request} unless it has an equivalent job. */

@@ -23,6 +23,18 @@ public record PlacementPlan(
   /** Takes a {@link PlacementJob}, and returns whether the table has its placement. */
   public static final String IS_APPLIED_METHOD = "placement.is_applied";
 
+  public BucketSet getBuckets(int shardId) {
+    return bucketsByShard.getOrDefault(shardId, BucketSet.EMPTY);
+  }
+
+  /** Ignores the rest of {@link #target}, whose claim tables are named by the catalog version. */
+  public boolean hasSameRows(PlacementPlan other) {
+    return source.equals(other.source)
+        && target.kind() == other.target.kind()
+        && bucketsByShard.equals(other.bucketsByShard)
+        && claimKeys.equals(other.claimKeys);
+  }
+
   /**
    * The claim of a row {@code t}, as SQL expressions.
    *

@@ -189,7 +189,10 @@ final class CatalogBuilder {
 
     if (!placement.hasSameBuckets(current)) {
       Table table = createTable(relation, placement, root, null);
-      requireEmpty(table, "changing the placement");
+      requireEmpty(
+          table,
+          "changing the placement in a transaction block or beside other actions",
+          "Run ALTER TABLE ... SET with the placement options as a statement of its own.");
       return table;
     }
     Table table = createTable(relation, placement, root, previous);
@@ -450,7 +453,10 @@ final class CatalogBuilder {
 
   private void addRowChecks(Table table, Relation relation, Previous previous) {
     if (table.isDistributed() && relation.hasNewSequenceColumn(previous.relation())) {
-      requireEmpty(table, "adding a column with an identity or a sequence");
+      requireEmpty(
+          table,
+          "adding a column with an identity or a sequence",
+          "Create a new table and copy the rows, or TRUNCATE this one first.");
     }
     if (table.kind() == Table.Kind.REFERENCE && relation.oid() == after.targetOid()) {
       rowChecks.add(
@@ -464,13 +470,12 @@ final class CatalogBuilder {
     }
   }
 
-  private void requireEmpty(Table table, String operation) {
+  private void requireEmpty(Table table, String operation, String hint) {
     rowChecks.add(
         RowCheck.requireNoRow(
             table,
             "true",
             SqlException.unsupported(
-                operation + " is supported only while table " + table.name() + " is empty",
-                "Create a new table and copy the rows, or TRUNCATE this one first.")));
+                operation + " is supported only while table " + table.name() + " is empty", hint)));
   }
 }

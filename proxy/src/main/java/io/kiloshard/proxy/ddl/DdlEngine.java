@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -45,6 +46,17 @@ public final class DdlEngine {
 
   private final CatalogReloader reloader = new CatalogReloader(this);
 
+  private final @Nullable PlacementRequests placementRequests;
+
+  /** Creates an engine for internal schema changes. */
+  public DdlEngine() {
+    this(null);
+  }
+
+  public DdlEngine(@Nullable PlacementRequests placementRequests) {
+    this.placementRequests = placementRequests;
+  }
+
   public static boolean isDdl(List<Token> tokens) {
     return DdlParser.isDdl(tokens);
   }
@@ -63,8 +75,13 @@ public final class DdlEngine {
 
       @Override
       public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-        return MoveWait.awaitMoves(context, statement)
-            .thenCompose(_ -> executeStatement(context, statement));
+        Supplier<CompletableFuture<Result>> action =
+            () ->
+                MoveWait.awaitMoves(context, statement)
+                    .thenCompose(_ -> executeStatement(context, statement));
+        return placementRequests == null
+            ? action.get()
+            : placementRequests.executeStatement(DdlEngine.this, context, statement, action);
       }
     };
   }

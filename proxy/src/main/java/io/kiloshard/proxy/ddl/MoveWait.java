@@ -49,10 +49,14 @@ final class MoveWait {
 
   private MoveWait(QueryContext context) {
     gateway = context.getGateway().withoutTransaction().withoutValidation();
-    timeoutMillis =
-        Math.min(
-            getLockTimeoutMillis(context),
-            context.getGateway().hasWritten() ? WRITER_TIMEOUT_MILLIS : Long.MAX_VALUE);
+    timeoutMillis = getTimeoutMillis(context);
+  }
+
+  /** Returns how long the statement may wait for a copy, which can itself wait for its locks. */
+  static long getTimeoutMillis(QueryContext context) {
+    return Math.min(
+        getLockTimeoutMillis(context),
+        context.getGateway().hasWritten() ? WRITER_TIMEOUT_MILLIS : Long.MAX_VALUE);
   }
 
   static CompletableFuture<Void> awaitMoves(QueryContext context, DdlStatement statement) {

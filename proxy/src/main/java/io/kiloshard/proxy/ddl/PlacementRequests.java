@@ -60,8 +60,9 @@ public final class PlacementRequests {
               if (request.isPresent()) {
                 return runJob(context, request.get());
               }
-              return waitForJobs(context, listTables(context, statement), null)
-                  .thenCompose(_ -> ordinaryAction.get());
+              var end = new CompletableFuture<Void>();
+              pollJobs(context, listTables(context, statement), null, end);
+              return end.thenCompose(_ -> ordinaryAction.get());
             });
   }
 
@@ -79,7 +80,7 @@ public final class PlacementRequests {
             context.getGateway(),
             context.getSettings(),
             (access, catalog) ->
-                PlacementPlanner.createPlanner(access, catalog, change)
+                PlacementJobPlanner.createPlanner(access, catalog, change)
                     .thenCompose(planner -> planner.createJobIfNeeded(access))
                     .thenAccept(request::complete)
                     .thenApply(_ -> Result.ofCommand("")))
@@ -169,13 +170,6 @@ public final class PlacementRequests {
   }
 
   /** {@code startNanos} is null until the statement has waited. */
-  private CompletableFuture<Void> waitForJobs(
-      QueryContext context, List<TableName> tables, @Nullable Long startNanos) {
-    var end = new CompletableFuture<Void>();
-    pollJobs(context, tables, startNanos, end);
-    return end;
-  }
-
   private void pollJobs(
       QueryContext context,
       List<TableName> tables,

@@ -62,7 +62,7 @@ public final class PlacementService {
 
   /** A catalog transaction, with the planner of a job's statement. */
   private record JobTransaction(
-      CatalogAccess access, SessionSettings settings, PlacementPlanner planner) {
+      CatalogAccess access, SessionSettings settings, PlacementJobPlanner planner) {
     Catalog getCatalog() {
       return planner.catalog();
     }
@@ -80,8 +80,8 @@ public final class PlacementService {
               gateway,
               settings,
               (access, catalog) ->
-                  PlacementPlanner.createPlanner(
-                          access, catalog, PlacementPlanner.createChange(job))
+                  PlacementJobPlanner.createPlanner(
+                          access, catalog, PlacementJobPlanner.createChange(job))
                       .thenCompose(
                           planner -> body.apply(new JobTransaction(access, settings, planner)))
                       .thenAccept(value::complete)

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.routing.ShardGateway;
@@ -41,6 +42,19 @@ public interface QueryContext {
   default boolean isSubstatement() {
     return false;
   }
+
+  /** Returns the error with which the statement has been cancelled, or null. */
+  default @Nullable SqlException findCancellation() {
+    return null;
+  }
+
+  /** Whether the client's connection has ended. */
+  default boolean isDisconnected() {
+    return false;
+  }
+
+  /** Sends a notice to the client at once. */
+  default void sendNotice(SqlException notice) {}
 
   /** Returns the JSON document with the session's settings, cursors and advisory locks. */
   byte[] describeSession();

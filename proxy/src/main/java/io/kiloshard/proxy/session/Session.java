@@ -49,6 +49,7 @@ public final class Session implements QueryContext {
   private final AdvisoryLocks advisoryLocks;
   private final ResultMemory.Account memoryAccount;
   private @Nullable SqlException cancellation;
+  private boolean isClosed;
 
   private long fetchSize = ALL_ROWS;
   private boolean isFirstMessageOfTransaction;
@@ -201,6 +202,7 @@ public final class Session implements QueryContext {
   }
 
   public void close() {
+    isClosed = true;
     cancelStatement(SessionClient.createDisconnectError());
     portals.closePortals(_ -> true);
     memoryAccount.close();
@@ -396,6 +398,21 @@ public final class Session implements QueryContext {
     return shardIds.isEmpty()
         ? CompletableFuture.allOf()
         : runStatement(() -> gateway.executeOnShards(shardIds, SessionGateway.APPLY_SETTINGS));
+  }
+
+  @Override
+  public @Nullable SqlException findCancellation() {
+    return cancellation;
+  }
+
+  @Override
+  public boolean isDisconnected() {
+    return isClosed;
+  }
+
+  @Override
+  public void sendNotice(SqlException notice) {
+    client.sendNotice(notice);
   }
 
   /** Throws if the running statement has been cancelled or the client has disconnected. */

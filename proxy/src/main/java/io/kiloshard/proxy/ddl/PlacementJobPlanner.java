@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.proxy.transport.Futures;
+import java.util.Optional;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.catalog.SqlText;
@@ -27,12 +29,12 @@ import java.util.stream.Collectors;
  *
  * @param schema of the first member, read for {@code change} while {@code catalog} was locked
  */
-record PlacementPlanner(Catalog catalog, ShardSchema schema, SchemaChange change) {
+record PlacementJobPlanner(Catalog catalog, ShardSchema schema, SchemaChange change) {
 
-  static CompletableFuture<PlacementPlanner> createPlanner(
+  static CompletableFuture<PlacementJobPlanner> createPlanner(
       CatalogAccess access, Catalog catalog, SchemaChange change) {
     return ShardSchema.readSchema(access, catalog.shardIds().getFirst(), change)
-        .thenApply(schema -> new PlacementPlanner(catalog, schema, change));
+        .thenApply(schema -> new PlacementJobPlanner(catalog, schema, change));
   }
 
   static SchemaChange createChange(PlacementJob job) {
@@ -58,8 +60,30 @@ record PlacementPlanner(Catalog catalog, ShardSchema schema, SchemaChange change
         .isPresent();
   }
 
+  /** Returns nothing if the change moves no row, and so is an ordinary schema change. */
+  CompletableFuture<Optional<PlacementJob>> createJobIfNeeded(CatalogAccess access) {
+    if (!schema.isOwner() || !movesRows()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    var foreignRows = new ForeignRows(access, catalog);
+    return foreignRows
+        .findShards(change.kind(), schema)
+        .thenCompose(
+            _ ->
+                Futures.mapConcurrently(
+                    catalog.shardIds(),
+                    shardId ->
+                        access.queryValue(
+                            shardId,
+                            "SELECT EXISTS (SELECT FROM %s t WHERE %s)"
+                                .formatted(
+                                    getSource().name().toSql(),
+                                    foreignRows.formatOwnedCondition(shardId, getSource().name())))))
+        .thenApply(values -> values.contains("t") ? Optional.of(createJob()) : Optional.empty());
+  }
+
   /** Returns a job whose options depend on no session setting. */
-  PlacementJob createJob() {
+  private PlacementJob createJob() {
     Table target = buildTarget();
     var options = new ArrayList<String>();
     if (target.shardKey() == null) {
