@@ -29,15 +29,10 @@ final class CopySource {
   private long lastRangeNanos = System.nanoTime();
   private long lastRangeRowCount;
 
-  /**
-   * Waits for the shard's open write transactions.
-   *
-   * @param markerConnection an autocommit connection to the shard, unused during a catch-up
-   */
+  /** Waits for the shard's open write transactions. */
   CopySource(
       ShardInfo shard,
       ShardConnections connections,
-      Connection markerConnection,
       CopyLayout layout,
       ChangedKeys changedKeys,
       long rangeNanos)
@@ -47,6 +42,7 @@ final class CopySource {
     projections = layout.listProjections(buckets);
     reader = openReader(connections);
     previousReader = openReader(connections);
+    Connection markerConnection = connections.openSuperuserConnection(shard);
     var stream =
         new ChangeStream(
             connections.openReplicationConnection(shard),

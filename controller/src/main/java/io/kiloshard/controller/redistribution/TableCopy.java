@@ -100,7 +100,7 @@ final class TableCopy {
             rangeNanos));
     if (plan.source().isDistributed() ? !buckets.isEmpty() : buckets.contains(Buckets.HOME_BUCKET)) {
       sources.add(
-          new CopySource(shard, connections, target.connection, layout, changedKeys, rangeNanos));
+          new CopySource(shard, connections, layout, changedKeys, rangeNanos));
     }
   }
 

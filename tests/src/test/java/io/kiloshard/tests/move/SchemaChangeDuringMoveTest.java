@@ -113,7 +113,8 @@ class SchemaChangeDuringMoveTest {
       Sql.executeSql(connection, VALIDATING_STATEMENTS.get(index).formatted("t" + index));
     }
     assertThat(cluster.queryShards("SELECT FROM m.invalid LIMIT 1")).as("copies").hasSize(2);
-    Sql.assertSqlState("0A000", connection, "ALTER TABLE invalid SET (shard_key = 'line')");
+    Sql.assertSqlState(
+        "0A000", connection, "ALTER TABLE invalid SET (shard_key = 'line'), SET (fillfactor = 90)");
     Sql.assertSqlState("23514", connection, "ALTER TABLE invalid ADD CHECK (amount > 0)");
     finishMove();
 

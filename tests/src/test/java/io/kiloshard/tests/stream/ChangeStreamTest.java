@@ -105,6 +105,23 @@ class ChangeStreamTest {
   }
 
   @Test
+  void hidesTheCopyOfAPlacementChange() throws SQLException {
+    executeSql(
+        connection,
+        "INSERT INTO orders VALUES (1, 10)",
+        "ALTER TABLE orders SET (shard_key = 'amount')",
+        "INSERT INTO orders VALUES (2, 20)",
+        "DELETE FROM orders WHERE id = 1",
+        "ALTER TABLE orders SET (reference = true)",
+        "UPDATE orders SET amount = 30");
+
+    assertThat(readChanges()).containsExactly("INSERT orders {id=1, amount=10}");
+    assertThat(readChanges()).containsExactly("INSERT orders {id=2, amount=20}");
+    assertThat(readChanges()).containsExactly("DELETE orders {id=1, amount=10}");
+    assertThat(readChanges()).containsExactly("UPDATE orders {id=2, amount=30}");
+  }
+
+  @Test
   void hidesCopiesClaimsIndexEntriesAndMoves() throws SQLException {
     executeSql(
         connection,
