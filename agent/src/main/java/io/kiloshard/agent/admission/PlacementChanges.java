@@ -6,9 +6,7 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.TableSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -16,32 +14,38 @@ import java.util.Objects;
  * files as an unfinished copy. Confined to the event loop.
  */
 final class PlacementChanges {
-  /** {@code nanos} is a time after the commit at {@code timestamp}. */
-  private record Change(TableSet tables, long timestamp, long nanos) {}
+  /**
+   * One change.
+   *
+   * @param tables the table {@code name} and its claim tables, or all tables
+   * @param nanos a time after the commit at {@code timestamp}
+   */
+  private record Change(TableName name, TableSet tables, long timestamp, long nanos) {}
 
-  private final Map<TableName, Change> changesByTable = new HashMap<>();
+  /** In commit order. */
+  private final List<Change> changes = new ArrayList<>();
 
   void recordCatalog(Catalog previous, Catalog next, long timestamp) {
     // After a further change of the table, its rows or claims may have another name.
-    changesByTable.replaceAll(
-        (name, change) ->
-            previous.findTable(name).equals(next.findTable(name))
+    changes.replaceAll(
+        change ->
+            previous.findTable(change.name).equals(next.findTable(change.name))
                 ? change
-                : new Change(TableSet.ALL, change.timestamp, change.nanos));
+                : new Change(change.name, TableSet.ALL, change.timestamp, change.nanos));
+    // A change of all tables refuses every snapshot that an earlier change does.
+    for (int index = changes.size() - 1; index > 0; index--) {
+      if (changes.get(index).tables.equals(TableSet.ALL)) {
+        changes.subList(0, index).clear();
+        break;
+      }
+    }
     for (Table table : next.tables()) {
       if (previous.findTable(table.name()).filter(old -> hasOtherBuckets(old, table)).isPresent()) {
         var names = new ArrayList<>(List.of(table.name()));
         table.globalUniqueKeys().forEach(key -> names.add(key.claims()));
-        changesByTable.merge(
-            table.name(),
-            new Change(TableSet.of(names), timestamp, Environment.getNanos()),
-            (old, change) -> old.tables.equals(TableSet.ALL) ? keepAllTables(change) : change);
+        changes.add(new Change(table.name(), TableSet.of(names), timestamp, Environment.getNanos()));
       }
     }
-  }
-
-  private static Change keepAllTables(Change change) {
-    return new Change(TableSet.ALL, change.timestamp, change.nanos);
   }
 
   /** A renamed shard key keeps its position. */
@@ -60,7 +64,7 @@ final class PlacementChanges {
    * @param maxTimestamp the snapshot hides the commits above it
    */
   boolean hasChangeAfter(TableSet tables, long startNanos, long maxTimestamp) {
-    for (Change change : changesByTable.values()) {
+    for (Change change : changes) {
       if ((change.nanos - startNanos > 0 || change.timestamp > maxTimestamp)
           && change.tables.intersects(tables)) {
         return true;

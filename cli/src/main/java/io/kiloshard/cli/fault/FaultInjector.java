@@ -148,6 +148,12 @@ public final class FaultInjector implements FaultSource {
                 }
               }));
     }
+    if (kinds.contains(FaultKind.PLACEMENT)) {
+      SplittableRandom random = seedRandom.split();
+      tasks.add(
+          repeatUntilDeadline(
+              () -> topologyChanges.changePlacement(cluster.getConfig(), random, report)));
+    }
     List<FaultKind> nodeKinds =
         kinds.stream()
             .filter(kind -> !kind.isTopologyChange())
@@ -224,7 +230,7 @@ public final class FaultInjector implements FaultSource {
         case FULL_DISK -> faults.failFileWrites(node, duration);
         case OLD_DISK, EMPTY_DISK -> replaceDisk(faults, node, kind, duration);
         case CLUSTER_RESTART -> faults.killNodes(nodes, duration);
-        case MOVE, RESIZE, SWITCHOVER ->
+        case MOVE, RESIZE, SWITCHOVER, PLACEMENT ->
             throw new IllegalArgumentException(kind + " is not a node fault");
       }
       faults.waitUntilReady(isClusterWide ? nodes : targets);

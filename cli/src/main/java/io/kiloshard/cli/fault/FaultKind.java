@@ -33,6 +33,8 @@ public enum FaultKind {
   RESIZE,
   /** Random shards with a standby change their primary. */
   SWITCHOVER,
+  /** Tables of the workloads change their placement for the whole round. */
+  PLACEMENT,
   /**
    * A node runs for about a tenth of the time, through SIGSTOP and SIGCONT. An agent and the shard
    * nodes that it serves do so together.
@@ -40,7 +42,7 @@ public enum FaultKind {
   SLOW;
 
   boolean isTopologyChange() {
-    return this == MOVE || this == RESIZE || this == SWITCHOVER;
+    return this == MOVE || this == RESIZE || this == SWITCHOVER || this == PLACEMENT;
   }
 
   /** A cluster restart stops all traffic for many seconds, so it is drawn less often. */

@@ -1,5 +1,10 @@
 package io.kiloshard.cli.fault;
 
+import io.kiloshard.core.postgres.Queries;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.sql.Connection;
+import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.bench.verify.VerificationReport;
 import io.kiloshard.bench.verify.VerificationRound;
 import io.kiloshard.controller.ControllerClient;
@@ -15,6 +20,22 @@ import java.util.random.RandomGenerator;
 /** Changes the topology with the operator's commands. Each method returns whether it succeeded. */
 final class TopologyChanges {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int PLACEMENT_TIMEOUT_SECONDS = 60;
+
+  /** Each can follow any other, and none names a column that the workloads update. */
+  private static final List<String> PLACEMENT_CHANGES =
+      List.of(
+          "verify_sharded_counters SET (shard_key = 'group_key')",
+          "verify_sharded_counters SET (shard_key = 'counter_key')",
+          "verify_unsharded_counters SET (shard_key = 'group_key')",
+          "verify_unsharded_counters SET (reference = false)",
+          "verify_accounts SET (reference = false)",
+          "verify_accounts SET (shard_key = 'account')",
+          "verify_entries SET (shard_key = 'transfer_id')",
+          "verify_entries SET (shard_key = 'account')",
+          "verify_unique SET (shard_key = 'token')",
+          "verify_unique SET (shard_key = 'owner')");
 
   private final Predicate<List<String>> commandRunner;
   private volatile boolean hasExtraShard;
@@ -57,6 +78,31 @@ final class TopologyChanges {
       return false;
     }
     return runCommand(report, "bucket", "move", Integer.toString(bucket), "--to", target);
+  }
+
+  /** A change whose client is disconnected continues, and is not counted. */
+  boolean changePlacement(ClusterConfig config, RandomGenerator random, VerificationReport report)
+      throws InterruptedException, IOException {
+    List<String> urls = config.formatProxyUrls();
+    Endpoint endpoint = Endpoint.parse(urls.get(random.nextInt(urls.size())));
+    String change = PLACEMENT_CHANGES.get(random.nextInt(PLACEMENT_CHANGES.size()));
+    try (Connection connection = endpoint.openConnection(PLACEMENT_TIMEOUT_SECONDS)) {
+      String optionsSql = "SELECT options::text FROM kiloshard.tables WHERE table_name = ?";
+      String table = change.substring(0, change.indexOf(' '));
+      String oldOptions = Queries.queryValue(connection, String.class, optionsSql, table);
+      Queries.execute(connection, "ALTER TABLE " + change);
+      if (oldOptions.equals(Queries.queryValue(connection, String.class, optionsSql, table))) {
+        return false;
+      }
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getSQLState()).matches("(08|40|5[357]).*")) {
+        throw new IOException("ALTER TABLE " + change + " failed: " + e.getMessage(), e);
+      }
+      Thread.sleep(RETRY_INTERVAL);
+      return false;
+    }
+    report.addTopologyChange("placement change");
+    return true;
   }
 
   /** Returns false if {@code target} owns {@code bucket}, or if no controller answers. */

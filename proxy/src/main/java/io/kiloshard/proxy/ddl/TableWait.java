@@ -33,6 +33,7 @@ final class TableWait {
       """
       SELECT DISTINCT virtualtransaction FROM pg_catalog.pg_locks
        WHERE granted AND relation = pg_catalog.to_regclass($1) AND mode = ANY ($2::pg_catalog.text::pg_catalog.text[])
+         AND pid IS DISTINCT FROM pg_catalog.pg_backend_pid()
       """;
 
   /** The lock modes of the transactions to wait for. */

@@ -481,7 +481,7 @@ final class Dispatcher {
     if (readScope == null) {
       return new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "the transaction's snapshot lacks these rows, because their bucket moved or a shard was unavailable");
+          "the transaction's snapshot lacks these rows, because they moved or a shard was unavailable");
     }
     if (readScope.cutId() != 0 && lastCall != null) {
       statement.refusedCutRead =

@@ -308,7 +308,7 @@ class PlacementChangeTest {
         "PREPARE find (int) AS SELECT owner FROM items WHERE id = $1",
         "EXECUTE find (1)",
         "BEGIN",
-        "DECLARE rows CURSOR FOR SELECT id FROM items",
+        "DECLARE rows CURSOR FOR SELECT id, repeat('x', 5000) FROM items",
         "FETCH 1 FROM rows");
     CompletableFuture<String> change = startStatement(migration, SHARD_SQL);
     fixture.waitForJob("waits", job -> job.path("wait_reason").asText().contains("cursor"));

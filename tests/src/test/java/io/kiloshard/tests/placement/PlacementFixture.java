@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 
 /** Starts placement changes and observes them. */
 record PlacementFixture(TestCluster cluster) {
-  static final Duration TIMEOUT = Duration.ofMinutes(2);
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   /** Completes with the result of {@code Sql.tryExecuteSql}. */
   static CompletableFuture<String> startStatement(Connection connection, String sql) {
