@@ -5,9 +5,9 @@ import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
 import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.cache.SubscriberConnection;
-import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.exchange.ShardExchanges;
 import io.kiloshard.agent.isolation.ShardClock;
+import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
@@ -60,6 +60,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private final PageService pages;
   private final SharedPageLoop sharedPages;
   private final ChangePublisher publisher;
+  private final Runnable senderCounter;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
   private final ShardRequestCodec codec = new ShardRequestCodec();
@@ -71,7 +72,9 @@ final class ProxyConnection implements RpcHandler, PageSource {
       PageService pages,
       SharedPageLoop sharedPages,
       ChangePublisher publisher,
+      BatchPacer pacer,
       RpcPeer peer) {
+    senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;
     this.publisher = publisher;
@@ -108,6 +111,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   }
 
   private void receiveProxyRequest(ShardRequestCodec decoder, int requestId, ByteBuf payload) {
+    senderCounter.run();
     long proxyTime = payload.readLong();
     ShardRequest request = decoder.decodeRequest(payload);
     ReplySink replySink =
@@ -240,8 +244,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
           reply -> {
             long timestamp =
                 RevealedCommits.findNewestTimestamp(getClock(executor), request, reply);
-            sendOnceRecorded(
-                executor, sent -> replySink.sendReply(sent, timestamp), request, reply);
+            sendUnderLease(executor, sent -> replySink.sendReply(sent, timestamp), request, reply);
           });
     }
   }
@@ -252,27 +255,6 @@ final class ProxyConnection implements RpcHandler, PageSource {
         && execute.transaction() != null
         && executor.acceptsNewWork()
         && executor.getResources().isolation().getCuts().hasCut(execute.transaction().cutId());
-  }
-
-  /** Holds the acknowledgement of a commit until the agent's disk is a witness of it. */
-  private void sendOnceRecorded(
-      ShardExecutor executor,
-      Consumer<ShardReply> replySink,
-      ShardRequest request,
-      ShardReply reply) {
-    boolean isPrepare =
-        request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.PREPARE;
-    if (!isPrepare
-        && reply instanceof ShardReply.Completed completed
-        && completed.commitCounter() != 0) {
-      getWaits(executor)
-          .measureWait(
-              WaitReason.COMMIT_RECORD,
-              executor.getRuntime().getService(CommitRecorder.class).recordCommits())
-          .thenRun(() -> sendUnderLease(executor, replySink, request, reply));
-    } else {
-      sendUnderLease(executor, replySink, request, reply);
-    }
   }
 
   @Override
