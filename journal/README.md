@@ -77,6 +77,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [move-throttle](move-throttle.md) | Moves use spare CPU time, and yield to late statements |
 | [placement-by-load](placement-by-load.md) | Plans use measured load and capacity |
 | [backups](backups.md) | A restore point pauses commits for two round trips |
+| [placement-changes](placement-changes.md) | The controller fills hidden copies, and one schema change exchanges their files with the table's |
 | [online-import](online-import.md) | A parallel copy and logical replication, keeping the IDs |
 | [stored-formats](stored-formats.md) | An agent migrates a shard when it activates it |
 | [message-schema](message-schema.md) | Protocol Buffers, with a negotiated version |
