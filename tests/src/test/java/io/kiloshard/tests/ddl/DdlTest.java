@@ -67,7 +67,7 @@ class DdlTest {
         "ALTER TABLE orders ADD number bigserial",
         "ALTER TABLE orders SET UNLOGGED",
         "ALTER TABLE orders ADD link int REFERENCES plain",
-        "ALTER TABLE plain SET (shard_key = 'id')",
+        "ALTER TABLE plain SET (shard_key = 'id'), ADD note text",
         "ALTER TABLE countries ADD weight float8 DEFAULT random()",
         "CREATE TABLE t (k numeric) WITH (shard_key = 'k')",
         "CREATE TABLE t (k int REFERENCES countries ON UPDATE CASCADE) WITH (shard_key = 'k')",
