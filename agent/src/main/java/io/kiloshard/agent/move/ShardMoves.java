@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.ownership.Ownership;
@@ -77,7 +78,11 @@ public final class ShardMoves {
             MovePeers.BeginImport.class,
             request -> shards.apply(request.attempt().targetShardId()).beginImport(request))
         .registerMethod(
-            StartMove.STREAM_COUNT_METHOD, Empty.class, _ -> scheduler.getStreamsPerImport())
+            MovePeers.GET_STREAM_COUNT,
+            MovePeers.GetStreamCount.class,
+            request -> scheduler.getStreamsPerImport(request.baselineLateShare()))
+        .registerMethod(
+            PlacementPlan.STREAM_COUNT_METHOD, Empty.class, _ -> scheduler.getStreamsPerExport())
         .registerMethod(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,
@@ -112,6 +117,12 @@ public final class ShardMoves {
 
   int countImports() {
     return store.getOwnership().imports().size();
+  }
+
+  int countImportedBuckets() {
+    return store.getOwnership().imports().stream()
+        .mapToInt(attempt -> attempt.buckets().size())
+        .sum();
   }
 
   private void start() {

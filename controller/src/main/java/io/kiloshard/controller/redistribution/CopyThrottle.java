@@ -1,6 +1,6 @@
 package io.kiloshard.controller.redistribution;
 
-import io.kiloshard.core.move.StartMove;
+import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
@@ -52,7 +52,7 @@ final class CopyThrottle {
         var _ =
             client
                 .callAsync(
-                    agent, StartMove.STREAM_COUNT_METHOD, new Empty(), Double.class, SAMPLE_TIMEOUT)
+                    agent, PlacementPlan.STREAM_COUNT_METHOD, new Empty(), Double.class, SAMPLE_TIMEOUT)
                 .thenAccept(this::setStreamCount);
       }
       return freeNanos - System.nanoTime();

@@ -35,6 +35,9 @@ public record PlacementPlan(
         && claimKeys.equals(other.claimKeys);
   }
 
+  /** Returns the copy streams for which an agent's host has capacity, as a Double. */
+  public static final String STREAM_COUNT_METHOD = "placement.get_stream_count";
+
   /**
    * The claim of a row {@code t}, as SQL expressions.
    *
