@@ -1,12 +1,12 @@
 package io.kiloshard.controller;
 
-import io.kiloshard.controller.redistribution.PlacementRunner;
 import io.kiloshard.controller.admin.AdminService;
 import io.kiloshard.controller.backup.BackupService;
 import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.controller.health.MachineMonitor;
 import io.kiloshard.controller.move.MoveScheduler;
 import io.kiloshard.controller.placement.LoadMonitor;
+import io.kiloshard.controller.redistribution.PlacementRunner;
 import io.kiloshard.controller.replication.PrimaryChange;
 import io.kiloshard.controller.replication.ReplicationManager;
 import io.kiloshard.controller.replication.StandbyRemoval;
@@ -153,7 +153,8 @@ public final class ControllerServer implements AutoCloseable {
             Thread.ofVirtual().name("machine-monitor").start(machines::runAsLeader),
             Thread.ofVirtual().name("backup").start(backups::runAsLeader),
             new PeriodicTask(
-                    ROUND_INTERVAL, new PlacementRunner(config, state, loadMonitor, client)::runStep)
+                    ROUND_INTERVAL,
+                    new PlacementRunner(config, state, loadMonitor, client)::runStep)
                 .startThread("placement"),
             startJob("shard-creation", ROUND_INTERVAL, lifecycle::createShards),
             startJob("shard-removal", REMOVAL_INTERVAL, lifecycle::removeDrainedShards),

@@ -1,7 +1,5 @@
 package io.kiloshard.proxy;
 
-import io.kiloshard.proxy.ddl.PlacementRequests;
-import io.kiloshard.proxy.ddl.PlacementService;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -25,6 +23,8 @@ import io.kiloshard.proxy.ddl.AnalysisUpgrade;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
 import io.kiloshard.proxy.ddl.MembershipService;
+import io.kiloshard.proxy.ddl.PlacementRequests;
+import io.kiloshard.proxy.ddl.PlacementService;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;

@@ -1,8 +1,8 @@
 package io.kiloshard.replication;
 
-import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.TypeOids;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;

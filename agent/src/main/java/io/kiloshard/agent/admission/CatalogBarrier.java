@@ -167,7 +167,8 @@ public final class CatalogBarrier {
   private CompletableFuture<Void> reloadCatalog(boolean changesSchema, long timestamp) {
     return CompletableFuture.supplyAsync(
             this::readSchema, task -> runtime.startThread("catalog-reload", task))
-        .thenAcceptAsync(schema -> lowerBarrier(schema, changesSchema, timestamp), runtime.getEventLoop());
+        .thenAcceptAsync(
+            schema -> lowerBarrier(schema, changesSchema, timestamp), runtime.getEventLoop());
   }
 
   private Schema readSchema() {

@@ -1,10 +1,10 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.agent.isolation.Cut;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ReadScope;

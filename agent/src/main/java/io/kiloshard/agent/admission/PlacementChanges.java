@@ -43,7 +43,8 @@ final class PlacementChanges {
       if (previous.findTable(table.name()).filter(old -> hasOtherBuckets(old, table)).isPresent()) {
         var names = new ArrayList<>(List.of(table.name()));
         table.globalUniqueKeys().forEach(key -> names.add(key.claims()));
-        changes.add(new Change(table.name(), TableSet.of(names), timestamp, Environment.getNanos()));
+        changes.add(
+            new Change(table.name(), TableSet.of(names), timestamp, Environment.getNanos()));
       }
     }
   }

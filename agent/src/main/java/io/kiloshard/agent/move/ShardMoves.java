@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.ownership.Ownership;
@@ -13,6 +12,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.move.CancelMoves;
 import io.kiloshard.core.move.StartMove;
+import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.Empty;

@@ -1,9 +1,5 @@
 package io.kiloshard.cli.fault;
 
-import io.kiloshard.core.postgres.Queries;
-import java.io.IOException;
-import java.sql.SQLException;
-import java.sql.Connection;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.bench.verify.VerificationReport;
 import io.kiloshard.bench.verify.VerificationRound;
@@ -11,7 +7,11 @@ import io.kiloshard.controller.ControllerClient;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.Buckets;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,10 +1,9 @@
 package io.kiloshard.controller.admin;
 
-import io.kiloshard.core.placement.PlacementJob;
-import io.kiloshard.controller.admin.AdminRequests.CancelPlacementChange;
 import io.kiloshard.controller.admin.AdminRequests.AddShards;
 import io.kiloshard.controller.admin.AdminRequests.AddStandby;
 import io.kiloshard.controller.admin.AdminRequests.CancelAllMoves;
+import io.kiloshard.controller.admin.AdminRequests.CancelPlacementChange;
 import io.kiloshard.controller.admin.AdminRequests.MoveBucket;
 import io.kiloshard.controller.admin.AdminRequests.PauseMoves;
 import io.kiloshard.controller.admin.AdminRequests.PlannedMove;
@@ -21,6 +20,7 @@ import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.placement.PlacementJob;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;

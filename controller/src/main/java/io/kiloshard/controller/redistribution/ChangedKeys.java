@@ -18,7 +18,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the identities of a table's changed rows from the streams of all shards. Thread-safe. */
+/**
+ * Collects the identities of a table's changed rows from the streams of all shards. Thread-safe.
+ */
 final class ChangedKeys implements ChangeSink<ChangeEvent.RowChange> {
   /** Keeps each condition within the value lists of {@link ChangedRows}, for index lookups. */
   private static final int CHARACTERS_PER_CONDITION = 256 << 10;

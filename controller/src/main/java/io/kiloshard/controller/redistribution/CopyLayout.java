@@ -33,8 +33,7 @@ record CopyLayout(
   /**
    * One table that the attempt fills.
    *
-   * @param query see {@link #formatQuery}. It ends with a
-   *     WHERE clause
+   * @param query see {@link #formatQuery}. It ends with a WHERE clause
    */
   record Projection(TableName copy, String columns, String query) {}
 
@@ -119,7 +118,10 @@ record CopyLayout(
     return projections;
   }
 
-  /** Selects the bucket and the columns of the rows that match {@code suffix}, which starts with AND. */
+  /**
+   * Selects the bucket and the columns of the rows that match {@code suffix}, which starts with
+   * AND.
+   */
   String formatQuery(Projection projection, String suffix) {
     return projection.copy().equals(getRowCopy())
         ? projection.query() + suffix

@@ -1,6 +1,5 @@
 package io.kiloshard.controller.redistribution;
 
-import java.util.concurrent.TimeUnit;
 import io.kiloshard.controller.redistribution.CopyLayout.Projection;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.postgres.Queries;
@@ -16,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 
 /** One shard's rows of the table, under a series of snapshots whose differences are known. */
 final class CopySource {

@@ -110,7 +110,8 @@ final class CopyTarget {
 
   /** Returns the claims of the deleted rows. */
   List<Claim> deleteRows(String condition) throws SQLException {
-    String deleteSql = "DELETE FROM %s t WHERE %s".formatted(layout.getRowCopy().toSql(), condition);
+    String deleteSql =
+        "DELETE FROM %s t WHERE %s".formatted(layout.getRowCopy().toSql(), condition);
     var claims = new ArrayList<Claim>();
     int keyCount = layout.plan().claimKeys().size();
     if (keyCount == 0) {

@@ -52,7 +52,11 @@ final class CopyThrottle {
         var _ =
             client
                 .callAsync(
-                    agent, PlacementPlan.STREAM_COUNT_METHOD, new Empty(), Double.class, SAMPLE_TIMEOUT)
+                    agent,
+                    PlacementPlan.STREAM_COUNT_METHOD,
+                    new Empty(),
+                    Double.class,
+                    SAMPLE_TIMEOUT)
                 .thenAccept(this::setStreamCount);
       }
       return freeNanos - System.nanoTime();

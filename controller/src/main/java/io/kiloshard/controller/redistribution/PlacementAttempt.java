@@ -151,7 +151,9 @@ final class PlacementAttempt {
   private void cutOver(PlacementPlan plan, TableCopy copy)
       throws SQLException, InterruptedException {
     reportProgress(copy, null);
-    for (long delayMillis = 100; ; delayMillis = Math.min(2 * delayMillis, MAX_CUTOVER_DELAY_MILLIS)) {
+    for (long delayMillis = 100;
+        ;
+        delayMillis = Math.min(2 * delayMillis, MAX_CUTOVER_DELAY_MILLIS)) {
       copy.checkStorageVersions();
       long previousNanos;
       long elapsedNanos = Long.MAX_VALUE;

@@ -238,7 +238,9 @@ public final class PlacementRunner {
   private List<ShardInfo> listShards() {
     RoutingTable table = state.readTable();
     return table.shards().stream()
-        .filter(shard -> !table.getBuckets(shard.id()).isEmpty() || shard.state() == ShardInfo.State.ACTIVE)
+        .filter(
+            shard ->
+                !table.getBuckets(shard.id()).isEmpty() || shard.state() == ShardInfo.State.ACTIVE)
         .toList();
   }
 }

@@ -98,9 +98,10 @@ final class TableCopy {
             layout.formatValues(),
             layout.formatTargetRows(buckets),
             rangeNanos));
-    if (plan.source().isDistributed() ? !buckets.isEmpty() : buckets.contains(Buckets.HOME_BUCKET)) {
-      sources.add(
-          new CopySource(shard, connections, layout, changedKeys, rangeNanos));
+    if (plan.source().isDistributed()
+        ? !buckets.isEmpty()
+        : buckets.contains(Buckets.HOME_BUCKET)) {
+      sources.add(new CopySource(shard, connections, layout, changedKeys, rangeNanos));
     }
   }
 
@@ -180,7 +181,8 @@ final class TableCopy {
         });
     Map<CopyTarget, List<Claim>> claimsByTarget =
         claims.stream()
-            .collect(Collectors.groupingBy(claim -> targetsByBucket.get(claim.bucket()).getFirst()));
+            .collect(
+                Collectors.groupingBy(claim -> targetsByBucket.get(claim.bucket()).getFirst()));
     runConcurrently(
         claimsByTarget.entrySet(),
         entry -> {
@@ -280,7 +282,8 @@ final class TableCopy {
   void sumPages(long deadlineNanos) throws SQLException, InterruptedException {
     record Side(ShardInfo shard, Connection connection, RunningChecksum checksum) {}
     var sides = new ArrayList<Side>();
-    sources.forEach(source -> sides.add(new Side(source.shard, source.getReader(), source.checksum)));
+    sources.forEach(
+        source -> sides.add(new Side(source.shard, source.getReader(), source.checksum)));
     checksumsByTarget.forEach(
         (target, checksum) -> sides.add(new Side(target.shard, target.connection, checksum)));
     runConcurrently(
@@ -305,7 +308,8 @@ final class TableCopy {
     List<Checksum> sums =
         checksumsByTarget.values().stream().map(RunningChecksum::getTotal).toList();
     boolean isReference = plan.target().kind() == Table.Kind.REFERENCE;
-    for (Checksum actual : isReference ? sums : sums.stream().reduce(Checksum::add).stream().toList()) {
+    for (Checksum actual :
+        isReference ? sums : sums.stream().reduce(Checksum::add).stream().toList()) {
       if (!actual.equals(expected)) {
         throw new SqlException(
             DATA_CORRUPTED, actual.formatDifference(plan.source().name(), expected));

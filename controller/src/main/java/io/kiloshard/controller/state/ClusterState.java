@@ -1,10 +1,10 @@
 package io.kiloshard.controller.state;
 
-import io.kiloshard.core.placement.PlacementJobs;
 import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.health.SlowMachines;
+import io.kiloshard.core.placement.PlacementJobs;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.stream.SlotRegistry;

@@ -1,7 +1,7 @@
 package io.kiloshard.controller.status;
 
-import io.kiloshard.core.placement.PlacementJob;
 import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.placement.PlacementJob;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.stream.SlotStatus;
 import java.util.ArrayList;

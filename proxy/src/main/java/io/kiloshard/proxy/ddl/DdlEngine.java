@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -38,6 +37,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs schema statements on all shards, inside the client's transaction if it has one. */
 public final class DdlEngine {

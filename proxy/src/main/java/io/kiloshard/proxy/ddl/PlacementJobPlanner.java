@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.proxy.transport.Futures;
-import java.util.Optional;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.catalog.SqlText;
@@ -13,12 +11,14 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.placement.PlacementJob;
 import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlParser;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
 import io.kiloshard.sql.plan.KeySql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -78,7 +78,8 @@ record PlacementJobPlanner(Catalog catalog, ShardSchema schema, SchemaChange cha
                             "SELECT EXISTS (SELECT FROM %s t WHERE %s)"
                                 .formatted(
                                     getSource().name().toSql(),
-                                    foreignRows.formatOwnedCondition(shardId, getSource().name())))))
+                                    foreignRows.formatOwnedCondition(
+                                        shardId, getSource().name())))))
         .thenApply(values -> values.contains("t") ? Optional.of(createJob()) : Optional.empty());
   }
 

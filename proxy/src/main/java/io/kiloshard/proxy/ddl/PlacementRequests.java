@@ -184,7 +184,8 @@ public final class PlacementRequests {
       end.complete(null);
       return;
     }
-    String message = "schema changes of table %s wait for its placement change".formatted(job.table());
+    String message =
+        "schema changes of table %s wait for its placement change".formatted(job.table());
     SqlException cancellation = context.findCancellation();
     if (cancellation != null) {
       end.completeExceptionally(cancellation);

@@ -203,7 +203,8 @@ public final class PlacementService {
             })
         .thenCompose(_ -> access.drainTables(shardIds, tables))
         .thenCompose(
-            _ -> executeOnMembers(transaction, "LOCK TABLE " + name.toSql() + " IN EXCLUSIVE MODE"));
+            _ ->
+                executeOnMembers(transaction, "LOCK TABLE " + name.toSql() + " IN EXCLUSIVE MODE"));
   }
 
   /**

@@ -165,7 +165,8 @@ class PlacementChangeTest {
     assertThat(cluster.queryShards("SELECT count(*) FROM other")).doesNotContain(List.of("40"));
     assertThat(queryString(connection, "SELECT email FROM other WHERE id = 17"))
         .isEqualTo("User17");
-    String insertSql = "INSERT INTO other (\"Ow?ner\", email, tags) VALUES (77, '%s', '{\"a\": 2}')";
+    String insertSql =
+        "INSERT INTO other (\"Ow?ner\", email, tags) VALUES (77, '%s', '{\"a\": 2}')";
     assertSqlState("23505", connection, insertSql.formatted("USER17"));
     assertThat(queryLong(connection, insertSql.formatted("new") + " RETURNING late")).isEqualTo(8);
     assertThat(queryLong(connection, "SELECT count(DISTINCT id) FROM other_view")).isEqualTo(41);
@@ -173,9 +174,13 @@ class PlacementChangeTest {
     for (int index = 0; index < 3; index++) {
       try (Connection shard = cluster.openShardConnection("shard-" + index)) {
         executeSql(shard, "BEGIN", "CREATE EXTENSION amcheck SCHEMA public");
-        assertThat(queryRows(shard, "SELECT * FROM public.verify_heapam('public.other', check_toast => true)"))
+        assertThat(
+                queryRows(
+                    shard,
+                    "SELECT * FROM public.verify_heapam('public.other', check_toast => true)"))
             .isEmpty();
-        executeSql(shard, "SELECT public.bt_index_parent_check('public.other_pkey', true)", "ROLLBACK");
+        executeSql(
+            shard, "SELECT public.bt_index_parent_check('public.other_pkey', true)", "ROLLBACK");
       }
     }
     executeSql(connection, "VACUUM FULL other", "DELETE FROM other WHERE email = 'new'");
@@ -214,7 +219,8 @@ class PlacementChangeTest {
         "ALTER TABLE other SET (shard_key = 'order_id', parent = 'orders')",
         "ALTER TABLE other ADD FOREIGN KEY (order_id) REFERENCES orders");
 
-    assertThatThrownBy(() -> executeSql(connection, "ALTER TABLE orders SET (shard_key = 'seller')"))
+    assertThatThrownBy(
+            () -> executeSql(connection, "ALTER TABLE orders SET (shard_key = 'seller')"))
         .hasMessageContaining("has the child table");
     assertThat(queryLong(connection, "SELECT count(*) FROM other")).isEqualTo(30);
   }
@@ -254,7 +260,8 @@ class PlacementChangeTest {
     assertThatThrownBy(() -> executeSql(connection, "ALTER TABLE items ADD note text"))
         .hasMessageContaining("wait for its placement change");
     executeSql(connection, "RESET lock_timeout");
-    CompletableFuture<String> addition = startStatement(connection, "ALTER TABLE items ADD note text");
+    CompletableFuture<String> addition =
+        startStatement(connection, "ALTER TABLE items ADD note text");
     fixture.resumeCopy();
 
     assertThat(addition.get()).isEqualTo(SUCCESS);
