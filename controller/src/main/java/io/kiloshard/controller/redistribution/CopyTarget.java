@@ -23,19 +23,6 @@ import org.postgresql.copy.CopyIn;
 
 /** The copies on one shard. Each statement commits by itself. */
 final class CopyTarget {
-  /**
-   * Two rows can have one claim until their shards have been read again, so a claim is deleted as
-   * often as it is listed.
-   */
-  private static final String DELETE_CLAIMS_SQL =
-      """
-      WITH deleted AS (DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
-        SELECT found.ctid
-          FROM (SELECT digest, shard_key, count(*) FROM unnest(?::text[]::uuid[], ?::text[]) c(digest, shard_key) GROUP BY 1, 2) c,
-               LATERAL (SELECT ctid FROM %1$s WHERE digest = c.digest AND shard_key = c.shard_key LIMIT c.count) found))
-        RETURNING 1)
-      SELECT count(*) FROM deleted""";
-
   /** The claim of a deleted row, for the key with the index {@code keyIndex}. */
   record Claim(int keyIndex, int bucket, String digest, String shardKey) {}
 
@@ -144,7 +131,10 @@ final class CopyTarget {
     return claims;
   }
 
-  /** Returns how many of {@code claims} it has found. */
+  /**
+   * Returns how many of {@code claims} it has found. Two rows can have one claim until their shards
+   * have been read again, so a claim is deleted as often as it is listed.
+   */
   long deleteClaims(List<Claim> claims) throws SQLException {
     long deletedCount = 0;
     for (int index : claims.stream().map(Claim::keyIndex).distinct().toList()) {
@@ -153,7 +143,13 @@ final class CopyTarget {
           Queries.queryValue(
               connection,
               Long.class,
-              DELETE_CLAIMS_SQL.formatted(
+              """
+      WITH deleted AS (DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
+        SELECT found.ctid
+          FROM (SELECT digest, shard_key, count(*) FROM unnest(?::text[]::uuid[], ?::text[]) c(digest, shard_key) GROUP BY 1, 2) c,
+               LATERAL (SELECT ctid FROM %1$s WHERE digest = c.digest AND shard_key = c.shard_key LIMIT c.count) found))
+        RETURNING 1)
+      SELECT count(*) FROM deleted""".formatted(
                   PlacementCutover.getClaimCopy(layout.attemptId(), index).toSql()),
               ofKey.stream().map(Claim::digest).toArray(String[]::new),
               ofKey.stream().map(Claim::shardKey).toArray(String[]::new));
