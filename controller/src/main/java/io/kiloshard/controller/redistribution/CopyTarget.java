@@ -149,8 +149,8 @@ final class CopyTarget {
           FROM (SELECT digest, shard_key, count(*) FROM unnest(?::text[]::uuid[], ?::text[]) c(digest, shard_key) GROUP BY 1, 2) c,
                LATERAL (SELECT ctid FROM %1$s WHERE digest = c.digest AND shard_key = c.shard_key LIMIT c.count) found))
         RETURNING 1)
-      SELECT count(*) FROM deleted""".formatted(
-                  PlacementCutover.getClaimCopy(layout.attemptId(), index).toSql()),
+      SELECT count(*) FROM deleted"""
+                  .formatted(PlacementCutover.getClaimCopy(layout.attemptId(), index).toSql()),
               ofKey.stream().map(Claim::digest).toArray(String[]::new),
               ofKey.stream().map(Claim::shardKey).toArray(String[]::new));
     }
