@@ -23,6 +23,8 @@ import io.kiloshard.proxy.ddl.AnalysisUpgrade;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
 import io.kiloshard.proxy.ddl.MembershipService;
+import io.kiloshard.proxy.ddl.PlacementRequests;
+import io.kiloshard.proxy.ddl.PlacementService;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
@@ -109,6 +111,7 @@ public final class ProxyServer implements AutoCloseable {
     methods.registerMethod(
         ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
     MembershipService.registerMethods(methods, config, shardClient);
+    PlacementService.registerMethods(methods, new OwnerSession(config, shardClient));
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
         new SqlListener(
@@ -144,7 +147,7 @@ public final class ProxyServer implements AutoCloseable {
     metrics.close();
   }
 
-  private static Map<EventLoop, SessionServices> createServices(
+  private Map<EventLoop, SessionServices> createServices(
       ClusterConfig config,
       EventLoopGroup group,
       ClusterView view,
@@ -153,7 +156,7 @@ public final class ProxyServer implements AutoCloseable {
       ReplicationSlots slots,
       ActivityGatherer activityGatherer) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
-    var ddlEngine = new DdlEngine();
+    var ddlEngine = new DdlEngine(new PlacementRequests(metadata));
     var settingResolver = new SettingResolver(config);
     var resultMemory = new ResultMemory(Runtime.getRuntime().maxMemory());
     var services = new HashMap<EventLoop, SessionServices>();
