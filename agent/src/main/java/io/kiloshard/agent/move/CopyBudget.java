@@ -59,11 +59,13 @@ final class CopyBudget {
    * Returns the utilization up to which a host without proxies may copy. A new shard's host has few
    * clients to delay until its buckets have arrived.
    */
-  static double computeTargetUtilization(double configured, int ownedCount, int importedCount) {
-    return configured
-        + Math.max(0, EMPTY_HOST_UTILIZATION - configured)
-            * importedCount
-            / Math.max(1, ownedCount + importedCount);
+  static double computeTargetUtilization(double configured, double arrivingShare) {
+    return configured + Math.max(0, EMPTY_HOST_UTILIZATION - configured) * arrivingShare;
+  }
+
+  /** Returns the streams that such a host's imports get even while its few clients are delayed. */
+  static double computeMinImportStreamCount(double arrivingShare) {
+    return MIN_STREAM_COUNT + (1 - MIN_STREAM_COUNT) * arrivingShare;
   }
 
   synchronized double getStreamCount() {

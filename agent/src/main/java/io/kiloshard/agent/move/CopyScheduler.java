@@ -37,18 +37,19 @@ final class CopyScheduler {
     latencyLimit = new LatencyLimit(() -> AgentLoad.countStatements(agent));
     budget =
         new CopyBudget(
-            this::computeTargetUtilization,
+            () -> CopyBudget.computeTargetUtilization(agent.getConfig().getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0, computeArrivingShare()),
             CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0,
             latencyLimit,
             Environment::getNanos);
   }
 
-  private double computeTargetUtilization() {
+  /** Returns the share of the host's buckets that it is still importing, or 0 if it has a proxy. */
+  private double computeArrivingShare() {
     ClusterConfig config = agent.getConfig();
-    double configured = config.getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0;
     String host = config.getNode(agent.getName()).host();
-    if (config.getNodes(Role.PROXY).stream().anyMatch(proxy -> proxy.host().equals(host))) {
-      return configured;
+    int importedCount = sumOverShards(ShardMoves::countImportedBuckets);
+    if (importedCount == 0 || config.getNodes(Role.PROXY).stream().anyMatch(proxy -> proxy.host().equals(host))) {
+      return 0;
     }
     // Standbys and the shards of other agents share the host's CPUs too.
     RoutingTable table = agent.getRoutingTable();
@@ -60,8 +61,7 @@ final class CopyScheduler {
                         .anyMatch(node -> node.agentAddress().host().equals(host)))
             .mapToInt(shard -> table.getBuckets(shard.id()).size())
             .sum();
-    return CopyBudget.computeTargetUtilization(
-        configured, ownedCount, sumOverShards(ShardMoves::countImportedBuckets));
+    return (double) importedCount / (ownedCount + importedCount);
   }
 
   void waitForAdmission(ShardRuntime source) throws InterruptedException {
@@ -106,7 +106,8 @@ final class CopyScheduler {
 
   double getStreamsPerImport(double sourceLateShare) {
     latencyLimit.adoptBaseline(sourceLateShare);
-    return budget.getStreamCount() / Math.max(1, sumOverShards(ShardMoves::countImports));
+    return Math.max(budget.getStreamCount(), CopyBudget.computeMinImportStreamCount(computeArrivingShare()))
+        / Math.max(1, sumOverShards(ShardMoves::countImports));
   }
 
   private int sumOverShards(ToIntFunction<ShardMoves> counter) {

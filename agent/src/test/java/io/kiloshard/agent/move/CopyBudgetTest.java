@@ -118,11 +118,13 @@ class CopyBudgetTest {
   }
 
   @Test
-  void targetUtilizationFallsAsTheBucketsArrive() {
-    assertThat(CopyBudget.computeTargetUtilization(0.6, 0, 8)).isCloseTo(0.95, within(0.001));
-    assertThat(CopyBudget.computeTargetUtilization(0.6, 13, 1)).isCloseTo(0.625, within(0.001));
-    assertThat(CopyBudget.computeTargetUtilization(0.6, 0, 0)).isEqualTo(0.6);
-    assertThat(CopyBudget.computeTargetUtilization(1, 0, 8)).isEqualTo(1);
+  void limitsOfAnEmptyHostFallAsTheBucketsArrive() {
+    assertThat(CopyBudget.computeTargetUtilization(0.6, 1)).isCloseTo(0.95, within(0.001));
+    assertThat(CopyBudget.computeTargetUtilization(0.6, 1.0 / 14)).isCloseTo(0.625, within(0.001));
+    assertThat(CopyBudget.computeTargetUtilization(0.6, 0)).isEqualTo(0.6);
+    assertThat(CopyBudget.computeTargetUtilization(1, 1)).isEqualTo(1);
+    assertThat(CopyBudget.computeMinImportStreamCount(1)).isEqualTo(1);
+    assertThat(CopyBudget.computeMinImportStreamCount(0)).isEqualTo(CopyBudget.MIN_STREAM_COUNT);
   }
 
   @Test

@@ -105,7 +105,7 @@ public final class MoveScheduler {
     if (plan.rebalanceRequested()
         && ClusterState.listShards(table, ShardInfo.State.CREATING).isEmpty()) {
       Placement placement =
-          new PlacementPlanner(table, plan, loadMonitor.sampleLoad()).planRebalance(null);
+          PlacementPlanner.planGrowth(table, plan, loadMonitor.sampleLoad());
       plan = plan.withMoves(placement.targetsByBucket()).withRebalanceRequested(false);
     }
     if (hasBucketsToDrain(table, plan)) {

@@ -37,6 +37,15 @@ public record ClusterLoad(
     return Arrays.stream(statementCounts).sum();
   }
 
+  ClusterLoad withoutSpeeds() {
+    var changed = new HashMap<>(reports);
+    changed.replaceAll(
+        (_, report) ->
+            new ShardCapacity(
+                report.cpuCount(), List.of(), report.dataBytes(), report.volume(), report.xidAge(), report.multixactAge()));
+    return new ClusterLoad(statementCounts, seconds, changed);
+  }
+
   public double computeRate(BucketSet buckets) {
     return seconds == 0
         ? 0

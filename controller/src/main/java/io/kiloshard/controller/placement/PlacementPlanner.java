@@ -63,6 +63,7 @@ public final class PlacementPlanner {
   private final Map<Integer, Double> capacities;
   private final Map<Integer, Double> weightsByShard = new HashMap<>();
   private final Map<Integer, String> agentNames = new HashMap<>();
+  private List<Integer> targetIds;
   private boolean isDiskLimited;
 
   public PlacementPlanner(RoutingTable table, MovePlan plan, ClusterLoad load) {
@@ -71,6 +72,7 @@ public final class PlacementPlanner {
     initialOwners = plan.computeFinalOwners(table);
     owners = table.owners().clone();
     balancedIds = plan.listBalancedShardIds(table);
+    targetIds = balancedIds;
     int[] balancedBuckets = plan.listBalancedBuckets(table);
     statementCount =
         Arrays.stream(balancedBuckets).mapToDouble(bucket -> load.statementCounts()[bucket]).sum();
@@ -101,9 +103,33 @@ public final class PlacementPlanner {
       return finishByCount(countMoves);
     }
     drainShards();
-    // A new shard takes its share of the data too, so only the choice of buckets follows the load.
-    List<Integer> emptyIds =
-        balancedIds.stream().filter(id -> listBuckets(id).findAny().isEmpty()).toList();
+    fillEmptyShards(countMoves);
+    while (relieveBusiestShards()) {}
+    return createPlacement(Criterion.LOAD);
+  }
+
+  /**
+   * Plans for added shards. Under load it moves buckets only to those, and ignores the measured
+   * speeds: they change within minutes on shared machines, and a new shard has few samples.
+   */
+  public static Placement planGrowth(RoutingTable table, MovePlan plan, ClusterLoad load) {
+    var planner = new PlacementPlanner(table, plan, load.withoutSpeeds());
+    if (planner.selectCriterion() == Criterion.COUNT || planner.listEmptyShardIds().isEmpty()) {
+      return planner.planRebalance(null);
+    }
+    planner.targetIds = planner.listEmptyShardIds();
+    planner.fillEmptyShards(CountBalancer.planRebalance(table, plan));
+    while (planner.relieveBusiestShards()) {}
+    return planner.createPlacement(Criterion.LOAD);
+  }
+
+  private List<Integer> listEmptyShardIds() {
+    return balancedIds.stream().filter(id -> listBuckets(id).findAny().isEmpty()).toList();
+  }
+
+  /** A new shard takes its share of the data too, so only the choice of buckets follows the load. */
+  private void fillEmptyShards(Map<Integer, Integer> countMoves) {
+    List<Integer> emptyIds = listEmptyShardIds();
     countMoves.forEach(
         (bucket, targetId) -> {
           if (emptyIds.contains(targetId) && !isMoved(bucket)) {
@@ -112,8 +138,6 @@ public final class PlacementPlanner {
         });
     while (exchangeMovedBuckets()) {}
     emptyIds.forEach(this::fillShard);
-    while (relieveBusiestShards()) {}
-    return createPlacement(Criterion.LOAD);
   }
 
   /** Moves only the buckets of shards that are not active. */
@@ -242,7 +266,7 @@ public final class PlacementPlanner {
    */
   private Optional<Integer> findTarget(int bucket) {
     int sourceId = initialOwners[bucket];
-    return balancedIds.stream()
+    return targetIds.stream()
         .filter(id -> id != owners[bucket] && hasSpace(bucket, id))
         .min(
             Comparator.comparingDouble(

@@ -106,6 +106,24 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void growthMovesBucketsOnlyToTheNewShardsWhateverTheSpeeds() {
+    double[] counts = createZipfLoad(1).statementCounts();
+    var reports = new HashMap<Integer, ShardCapacity>();
+    for (int shardId = 0; shardId < 72; shardId++) {
+      reports.put(shardId, createReport(shardId % 5 == 0 ? 8000 : 2000, 100));
+    }
+    RoutingTable table = createTable(64, 8);
+
+    Placement placement =
+        PlacementPlanner.planGrowth(table, MovePlan.EMPTY, new ClusterLoad(counts, 60, reports));
+
+    assertThat(placement.targetsByBucket().values()).allMatch(shardId -> shardId >= 64).hasSizeBetween(112, 140);
+    var load = new ClusterLoad(counts, 60, Map.of());
+    assertThat(placement).isEqualTo(PlacementPlanner.planGrowth(table, MovePlan.EMPTY, load));
+    assertThat(computeMaxLoad(applyPlacement(table, placement), load)).isLessThan(1.2);
+  }
+
+  @Test
   void growsTo72ShardsWithFewMoreMovesThanByCount() {
     ClusterLoad load = createZipfLoad(1);
     RoutingTable table = createTable(64, 8);
