@@ -83,6 +83,7 @@ public final class ChangeCodec {
             .addAllPendingWrites(mapList(batch.pendingWrites(), ChangeCodec::encodePendingWrite))
             .setTermId(batch.termId())
             .setFollowsRevocation(batch.followsRevocation())
+            .setPollAgeNanos(batch.pollAgeNanos())
             .build());
   }
 
@@ -93,7 +94,8 @@ public final class ChangeCodec {
         mapList(batch.getLeasesList(), this::resolveLease),
         mapList(batch.getPendingWritesList(), ChangeCodec::decodePendingWrite),
         batch.getTermId(),
-        batch.getFollowsRevocation());
+        batch.getFollowsRevocation(),
+        batch.getPollAgeNanos());
   }
 
   private Changes.Change encodeChange(Change change) {

@@ -3,6 +3,7 @@ package io.kiloshard.agent.batch;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.SessionSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,15 +23,19 @@ public final class BatchQueues {
   /** Up to this batch interval, waiting for a commit would dominate the latency of a read. */
   private static final long MIXED_BATCH_MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** A listing's query bypasses a queue with a longer delay than this. */
+  private static final long MAX_LISTING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final ShardResources shard;
   private final Consumer<PendingStatement> isolatedRunner;
   private final boolean mixesReadsAndWrites;
   private final RecentReads recentReads = new RecentReads();
   private final Map<SessionSettings, StatementBatcher> readBatchers = new HashMap<>();
   private final Map<SessionSettings, StatementBatcher> diskReadBatchers = new HashMap<>();
+  private final Map<SessionSettings, StatementBatcher> listingBatchers = new HashMap<>();
   private final Map<SessionSettings, StatementBatcher> writeBatchers = new HashMap<>();
 
-  /** The values of the three maps. */
+  /** The values of these maps. */
   private final List<StatementBatcher> allBatchers = new ArrayList<>();
 
   public BatchQueues(ShardResources shard, Consumer<PendingStatement> isolatedRunner) {
@@ -41,7 +46,7 @@ public final class BatchQueues {
   }
 
   public void addStatement(PendingStatement statement) {
-    StatementBatcher batcher = selectBatcher(statement);
+    StatementBatcher batcher = avoidBacklog(statement, selectBatcher(statement));
     if (batcher.isOverloaded(statement.receivedNanos)) {
       statement.abort(shard.createOverloadError("is overloaded"));
     } else {
@@ -62,6 +67,7 @@ public final class BatchQueues {
     allBatchers.removeIf(StatementBatcher::isIdle);
     readBatchers.values().removeIf(StatementBatcher::isIdle);
     diskReadBatchers.values().removeIf(StatementBatcher::isIdle);
+    listingBatchers.values().removeIf(StatementBatcher::isIdle);
     writeBatchers.values().removeIf(StatementBatcher::isIdle);
   }
 
@@ -86,11 +92,28 @@ public final class BatchQueues {
         : getBatcher(Lane.CACHED_READS, settings);
   }
 
+  /** All pages of a listing wait for its query, and so for the most backlogged shard. */
+  private StatementBatcher avoidBacklog(PendingStatement statement, StatementBatcher batcher) {
+    ReadScope scope = statement.request.readScope();
+    if (scope == null || !scope.isListingQuery()) {
+      return batcher;
+    }
+    long delayNanos = batcher.getDelayNanos(statement.receivedNanos);
+    if (delayNanos <= MAX_LISTING_DELAY_NANOS) {
+      return batcher;
+    }
+    StatementBatcher listingBatcher = getBatcher(Lane.LISTING_READS, statement.request.settings());
+    return listingBatcher.getDelayNanos(statement.receivedNanos) < delayNanos
+        ? listingBatcher
+        : batcher;
+  }
+
   private StatementBatcher getBatcher(Lane lane, SessionSettings settings) {
     Map<SessionSettings, StatementBatcher> batchers =
         switch (lane) {
           case CACHED_READS -> readBatchers;
           case DISK_READS -> diskReadBatchers;
+          case LISTING_READS -> listingBatchers;
           case WRITES -> writeBatchers;
         };
     StatementBatcher batcher = batchers.get(settings);

@@ -12,12 +12,15 @@ enum Lane {
   /** The other reads of a disk-bound shard. */
   DISK_READS(12),
 
+  /** The page cache's queries, while the other reads have a backlog. */
+  LISTING_READS(2),
+
   WRITES(6);
 
   /** A longer queue gets larger batches, which take about as long as their statements waited. */
   private static final int MAX_SPREAD_BATCH_SIZE = 16;
 
-  /** Those of the last two leave backends for the first, with the default connection limit. */
+  /** Those of the others leave backends for the first, with the default connection limit. */
   final int diskBoundConcurrency;
 
   Lane(int diskBoundConcurrency) {

@@ -127,6 +127,11 @@ final class StatementBatcher {
         && overloadDetector.isOverloaded(queue.size(), nowNanos - queue.element().receivedNanos);
   }
 
+  /** Returns how long the first queued statement has waited, or 0. */
+  long getDelayNanos(long nowNanos) {
+    return queue.isEmpty() ? 0 : nowNanos - queue.element().receivedNanos;
+  }
+
   /** Whether the queue is on its way to overload, so that background work should pause. */
   boolean hasBacklog(long nowNanos) {
     return queue.size() >= BatchSizer.MAX_BATCH_SIZE

@@ -127,7 +127,10 @@ final class ChangePoller {
         .pollChanges(subscriber.createPoll(List.copyOf(uncachedHashes), sendNanos))
         .thenAccept(
             batch -> {
-              boolean hasNewLease = replaceLeases(batch.leases(), sendNanos);
+              boolean hasNewLease =
+                  replaceLeases(
+                      batch.leases(),
+                      sendNanos + Subscription.removeClockMargin(batch.pollAgeNanos()));
               boolean isResumed = updateSuspension(batch);
               replacePendingWrites(batch.pendingWrites());
               // No read may run before the poll, which ends the watches of absent listings.
@@ -264,8 +267,11 @@ final class ChangePoller {
     }
   }
 
-  /** Returns whether a lease has become valid or has changed. */
-  private boolean replaceLeases(List<ChangeBatch.Lease> grants, long pollNanos) {
+  /**
+   * Returns whether a lease has become valid or has changed. {@code grantNanos} is not after the
+   * time at which the publisher sent {@code grants}.
+   */
+  private boolean replaceLeases(List<ChangeBatch.Lease> grants, long grantNanos) {
     long nowNanos = loop.ticker().nanoTime();
     for (HeldLease lease : grantedLeases) {
       lease.previousExpiryNanos = lease.expiryNanos;
@@ -288,7 +294,7 @@ final class ChangePoller {
         cache.pendingWrites.recordObservationGap();
       }
       hasNewLease |= hasLapsed || !lease.getGrant().equals(grant);
-      lease.setGrant(grant, pollNanos + ChangeBatch.Lease.DURATION_NANOS);
+      lease.setGrant(grant, grantNanos + ChangeBatch.Lease.DURATION_NANOS);
       grantedLeases.add(lease);
       cache.indexLags.setShardLag(grant.shardId(), grant.hasIndexLag());
     }

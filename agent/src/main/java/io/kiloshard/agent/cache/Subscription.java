@@ -26,7 +26,8 @@ final class Subscription {
   static final long LEASE_TIMEOUT_NANOS = addClockMargin(ChangeBatch.Lease.DURATION_NANOS);
 
   /** A poll is answered without changes once less than this is left of the lease. */
-  private static final long RENEWAL_MARGIN_NANOS = LEASE_TIMEOUT_NANOS / 2;
+  private static final long RENEWAL_MARGIN_NANOS =
+      LEASE_TIMEOUT_NANOS - ChangeBatch.Lease.DURATION_NANOS / 2;
 
   private static final int MAX_QUEUED_BYTES = 2 << 20;
   private static final int CHANGE_OVERHEAD_BYTES = 128;
@@ -83,6 +84,11 @@ final class Subscription {
   /** Returns how long a grantor must honour {@code durationNanos} if clock rates differ. */
   static long addClockMargin(long durationNanos) {
     return durationNanos * 11 / 10;
+  }
+
+  /** Returns how long {@code durationNanos} of another host have at least lasted on this one. */
+  static long removeClockMargin(long durationNanos) {
+    return durationNanos * 10 / 11;
   }
 
   void beginTerm(WitnessTerm newTerm) {
@@ -279,6 +285,8 @@ final class Subscription {
   }
 
   private void sendBatch(PendingPoll poll) {
+    // The shards decide on their leases afterwards, so a pause in between extends none.
+    batchNanos = loop.ticker().nanoTime();
     List<ChangeBatch.PendingWrite> pendingWrites = publisher.listPendingWrites(this);
     pendingWrites.forEach(lateWrites::remove);
     boolean listsEndedWrite = pendingWrites.addAll(lateWrites);
@@ -289,16 +297,16 @@ final class Subscription {
             publisher.grantLeases(),
             pendingWrites,
             term.id(),
-            leaseState == LeaseState.REVOKED);
+            leaseState == LeaseState.REVOKED,
+            batchNanos - poll.receivedNanos());
     leaseState = LeaseState.GRANTED;
     batchNumber++;
-    batchNanos = loop.ticker().nanoTime();
     queue = new ArrayList<>();
     queuedBytes = 0;
     sentDelivery = unsentDelivery;
     unsentDelivery = null;
     pendingPoll = null;
-    leaseExpiryNanos = poll.receivedNanos() + LEASE_TIMEOUT_NANOS;
+    leaseExpiryNanos = batchNanos + LEASE_TIMEOUT_NANOS;
     if (listsEndedWrite) {
       requestBatch();
     }

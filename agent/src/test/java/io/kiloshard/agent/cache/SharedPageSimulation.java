@@ -328,7 +328,8 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
           defect == Defect.SUBSCRIBER_KEEPS_LEASES_OF_EARLIER_TERM
               ? subscriberTermId
               : batch.termId(),
-          batch.followsRevocation() && defect != Defect.SUBSCRIBER_IGNORES_EARLIER_REVOCATION);
+          batch.followsRevocation() && defect != Defect.SUBSCRIBER_IGNORES_EARLIER_REVOCATION,
+          batch.pollAgeNanos());
     }
 
     @Override

@@ -117,7 +117,14 @@ public final class MachineMonitor {
     Map<String, Reason> slowAgents = detector.getSlowAgents();
     logChanges(previous, slowAgents);
     updateHealth(shards, reports, slowAgents.keySet(), detector.findHealthyAgents(nowMillis));
-    state.storeSlowMachines(new SlowMachines(slowAgents));
+    reports.forEach((agent, report) -> detector.recordBacklog(agent, hasBacklog(report)));
+    state.storeSlowMachines(new SlowMachines(detector.getSlowAgents()));
+  }
+
+  private boolean hasBacklog(MachineReport report) {
+    return report.queuesByShard().keySet().stream()
+        .map(queuesByShard::get)
+        .anyMatch(queue -> queue != null && queue.isBacklogged());
   }
 
   private void fetchReport(String agent, Address address, boolean measuresNetwork) {

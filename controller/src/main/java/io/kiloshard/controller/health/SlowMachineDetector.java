@@ -34,6 +34,9 @@ final class SlowMachineDetector {
    */
   private static final long MAX_REPORT_MILLIS = 1000;
 
+  /** One pause causes a backlog in at most two consecutive reports. */
+  private static final int MIN_BACKLOG_REPORT_COUNT = 3;
+
   private static final long MAX_PEER_AGE_MILLIS = 3000;
 
   /** A slow machine is healthy after this long without a slow window. Each relapse doubles it. */
@@ -63,6 +66,7 @@ final class SlowMachineDetector {
     long reportMillis;
     double minNetworkDelay = Double.MAX_VALUE;
     @Nullable Reason reason;
+    int backlogReportCount;
     long slowMillis;
     long probationMillis;
 
@@ -101,6 +105,17 @@ final class SlowMachineDetector {
             machine.reason = null;
           }
         });
+  }
+
+  /** Adds the state of the queues in one report. A backlog counts until the machine is healthy. */
+  void recordBacklog(String agent, boolean isBacklogged) {
+    Machine machine = machines.get(agent);
+    if (machine != null) {
+      machine.backlogReportCount = isBacklogged ? machine.backlogReportCount + 1 : 0;
+      if (machine.reason != null && machine.backlogReportCount >= MIN_BACKLOG_REPORT_COUNT) {
+        machine.reason = machine.reason.withBacklog(true);
+      }
+    }
   }
 
   void retainAgents(Set<String> agents) {
@@ -159,7 +174,7 @@ final class SlowMachineDetector {
               MAX_PROBATION_MILLIS);
       machine.reason = reason;
     } else if (isWorse(reason, machine.reason)) {
-      machine.reason = reason;
+      machine.reason = reason.withBacklog(machine.reason.hasBacklog());
     }
     machine.slowMillis = nowMillis;
   }

@@ -2,9 +2,12 @@ package io.kiloshard.controller.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.health.ListingPlacement;
 import io.kiloshard.core.health.MachineReport.Sample;
+import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.health.SlowMachines.Reason;
 import io.kiloshard.core.health.Slowness;
+import io.kiloshard.core.json.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -130,6 +133,24 @@ class SlowMachineDetectorTest {
   }
 
   @Test
+  void onlyALastingBacklogOnASlowMachineHandsOverItsListings() {
+    runPausedRounds(2, 0);
+    recordBacklogs(true, true, true, false);
+    runPausedRounds(20, 0.5);
+    recordBacklogs(true, true, false, true, true);
+    assertThat(isHandingOver()).isFalse();
+
+    recordBacklogs(true, false);
+    runPausedRounds(20, 0.7);
+    assertThat(isHandingOver()).isTrue();
+
+    runPausedRounds(80, 0);
+    runPausedRounds(20, 0.5);
+    assertThat(detector.getSlowAgents()).containsOnlyKeys("subject");
+    assertThat(isHandingOver()).isFalse();
+  }
+
+  @Test
   void silentMachineIsNeitherSlowNorHealthyNorAPeer() {
     runPausedRounds(1, 0);
     nowMillis += 5000;
@@ -140,6 +161,18 @@ class SlowMachineDetectorTest {
 
     assertThat(detector.getSlowAgents()).isEmpty();
     assertThat(detector.findHealthyAgents(nowMillis)).containsOnly("subject");
+  }
+
+  private void recordBacklogs(boolean... backlogs) {
+    for (boolean isBacklogged : backlogs) {
+      detector.recordBacklog("subject", isBacklogged);
+    }
+  }
+
+  /** Decides as a proxy does, from the stored record. */
+  private boolean isHandingOver() {
+    byte[] stored = Json.encode(new SlowMachines(detector.getSlowAgents()));
+    return ListingPlacement.isHandingOver(Json.decode(stored, SlowMachines.class), "subject");
   }
 
   private void runPausedRounds(int roundCount, double pausedShare) {

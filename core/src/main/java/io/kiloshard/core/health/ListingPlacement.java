@@ -12,7 +12,7 @@ public final class ListingPlacement {
 
   /**
    * An agent that runs for more of the time finishes its pages between revocations, and a handover
-   * would cost more than it gains.
+   * would cost more than it gains, unless its shards need the CPU time.
    */
   private static final double MIN_LOST_TIME_SHARE = 0.75;
 
@@ -23,7 +23,7 @@ public final class ListingPlacement {
     SlowMachines.Reason reason = machines.reasonsByAgent().get(agentName);
     return reason != null
         && switch (reason.slowness()) {
-          case PAUSED, CPU -> reason.delay() >= MIN_LOST_TIME_SHARE;
+          case PAUSED, CPU -> reason.delay() >= MIN_LOST_TIME_SHARE || reason.hasBacklog();
           case NETWORK -> true;
           case DISK -> false;
         };

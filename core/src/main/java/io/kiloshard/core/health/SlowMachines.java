@@ -14,8 +14,18 @@ public record SlowMachines(int formatVersion, Map<String, Reason> reasonsByAgent
   /**
    * The delays of a machine and of its median peer, when the machine was found to be slow, or much
    * slower.
+   *
+   * @param hasBacklog whether its shards have not kept up with their load at some time since then
    */
-  public record Reason(Slowness slowness, double delay, double peerDelay) {
+  public record Reason(Slowness slowness, double delay, double peerDelay, boolean hasBacklog) {
+    public Reason(Slowness slowness, double delay, double peerDelay) {
+      this(slowness, delay, peerDelay, false);
+    }
+
+    public Reason withBacklog(boolean value) {
+      return new Reason(slowness, delay, peerDelay, value);
+    }
+
     public String formatMessage() {
       return switch (slowness) {
         case PAUSED ->

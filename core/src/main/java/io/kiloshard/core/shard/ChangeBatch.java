@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param termId that of the {@link WitnessTerm} in which {@code leases} can be revoked
  * @param followsRevocation whether writes have stopped waiting for the previous leases
+ * @param pollAgeNanos the time from the poll's arrival to the grant of {@code leases}
  */
 public record ChangeBatch(
     List<Change> changes,
     List<Lease> leases,
     List<PendingWrite> pendingWrites,
     long termId,
-    boolean followsRevocation) {
+    boolean followsRevocation,
+    long pollAgeNanos) {
   /**
    * A write that may already be visible, or belong to a partly visible transaction, although its
    * change is not published. A page must wait for it or query its buckets.
@@ -67,7 +69,7 @@ public record ChangeBatch(
   public record Activation(MoveAttempt move) implements Change {}
 
   /**
-   * Until {@link #DURATION_NANOS} after the poll was sent, the shard acknowledges no write that the
+   * Until {@link #DURATION_NANOS} after its grant, the shard acknowledges no write that the
    * subscriber watches before the subscriber has its change, and releases only the buckets of
    * {@code exports}. A {@link WitnessTerm.Revocation} ends only the first promise.
    *

@@ -65,6 +65,11 @@ public record ReadScope(
     return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, partitionHash);
   }
 
+  /** Tests whether this is the result of {@link #ofPage} for one partition. */
+  public boolean isListingQuery() {
+    return partitionHash != null && timestamp == 0 && cutId == 0 && tables.isEmpty();
+  }
+
   /**
    * Returns the latest time of an event whose age another host had measured before {@code
    * nowNanos}.
