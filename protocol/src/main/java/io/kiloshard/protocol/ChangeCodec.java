@@ -84,6 +84,7 @@ public final class ChangeCodec {
             .setTermId(batch.termId())
             .setFollowsRevocation(batch.followsRevocation())
             .setPollAgeNanos(batch.pollAgeNanos())
+            .setWatchCount(batch.watchCount())
             .build());
   }
 
@@ -95,7 +96,8 @@ public final class ChangeCodec {
         mapList(batch.getPendingWritesList(), ChangeCodec::decodePendingWrite),
         batch.getTermId(),
         batch.getFollowsRevocation(),
-        batch.getPollAgeNanos());
+        batch.getPollAgeNanos(),
+        batch.getWatchCount());
   }
 
   private Changes.Change encodeChange(Change change) {

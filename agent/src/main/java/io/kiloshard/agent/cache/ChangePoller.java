@@ -9,12 +9,14 @@ import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.WitnessTerm;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * applies each batch. Confined to the event loop.
  */
 final class ChangePoller {
+  /** {@code number} counts the watches of the connection, from 1. */
+  private record Watch(long number, long partitionHash) {}
+
   private record PartitionLag(int shardId, long partitionHash) {}
 
   final LoopAddress address;
@@ -43,11 +48,10 @@ final class ChangePoller {
   private final Set<PartitionLag> lags = new HashSet<>();
   private final Map<Long, CompletableFuture<Void>> confirmationsByWatchHash = new HashMap<>();
 
-  /** The partitions that were watched since the poll before the pending one. */
-  private final List<Long> unconfirmedWatches = new ArrayList<>();
+  /** The new listings whose watches the publisher had not received at its last batch. */
+  private final Queue<Watch> unconfirmedWatches = new ArrayDeque<>();
 
-  /** How many of them precede the pending poll. */
-  private int polledWatchCount;
+  private long watchCount;
 
   private long batchNumber;
   private long revokedBatchNumber;
@@ -93,7 +97,7 @@ final class ChangePoller {
   }
 
   CompletableFuture<Void> watchIndex(long watchHash, int tableSlot) {
-    connection.watchPartition(watchHash, tableSlot);
+    sendWatch(watchHash, tableSlot);
     subscriber.unconfirmedIndexWatchCount++;
     return confirmationsByWatchHash.computeIfAbsent(watchHash, _ -> new CompletableFuture<>());
   }
@@ -103,7 +107,7 @@ final class ChangePoller {
   }
 
   boolean hasUnconfirmedPartition(long partitionHash) {
-    return unconfirmedWatches.contains(partitionHash);
+    return unconfirmedWatches.stream().anyMatch(watch -> watch.partitionHash() == partitionHash);
   }
 
   boolean hasValidLease(long nowNanos) {
@@ -111,8 +115,13 @@ final class ChangePoller {
   }
 
   void watchPartition(long partitionHash, int tableSlot) {
+    sendWatch(partitionHash, tableSlot);
+    unconfirmedWatches.add(new Watch(watchCount, partitionHash));
+  }
+
+  void sendWatch(long partitionHash, int tableSlot) {
+    watchCount++;
     connection.watchPartition(partitionHash, tableSlot);
-    unconfirmedWatches.add(partitionHash);
   }
 
   private void sendPoll(Set<Long> uncachedHashes) {
@@ -121,8 +130,6 @@ final class ChangePoller {
       stop();
       return;
     }
-    unconfirmedWatches.subList(0, polledWatchCount).clear();
-    polledWatchCount = unconfirmedWatches.size();
     connection
         .pollChanges(subscriber.createPoll(List.copyOf(uncachedHashes), sendNanos))
         .thenAccept(
@@ -133,8 +140,11 @@ final class ChangePoller {
                       sendNanos + Subscription.removeClockMargin(batch.pollAgeNanos()));
               boolean isResumed = updateSuspension(batch);
               replacePendingWrites(batch.pendingWrites());
+              Set<Long> absentHashes = applyChanges(batch.changes(), uncachedHashes);
+              // An activation in this batch can be older than these watches.
+              unconfirmedWatches.removeIf(watch -> watch.number() <= batch.watchCount());
               // No read may run before the poll, which ends the watches of absent listings.
-              sendPoll(applyChanges(batch.changes(), uncachedHashes));
+              sendPoll(absentHashes);
               subscriber.recordBatch(hasNewLease, isResumed);
             })
         .whenComplete(
@@ -261,7 +271,8 @@ final class ChangePoller {
     if (source != null
         && source.isValid(loop.ticker().nanoTime())
         && source.hasClaimed(move.buckets())) {
-      unconfirmedWatches.forEach(hash -> cache.invalidatePartition(move.buckets(), hash));
+      unconfirmedWatches.forEach(
+          watch -> cache.invalidatePartition(move.buckets(), watch.partitionHash()));
     } else {
       cache.invalidateBuckets(move.buckets());
     }

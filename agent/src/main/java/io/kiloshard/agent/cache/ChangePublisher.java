@@ -182,7 +182,7 @@ public final class ChangePublisher {
     if (watchersByPartition.size() >= MAX_WATCHED_PARTITION_COUNT && !subscription.isClosed()) {
       subscriptions.forEach(Subscription::close);
     }
-    subscription.watchTable(tableSlot);
+    subscription.recordWatch(tableSlot);
     List<Subscription> watchers =
         watchersByPartition.computeIfAbsent(partitionHash, _ -> new ArrayList<>(1));
     if (!watchers.contains(subscription)) {

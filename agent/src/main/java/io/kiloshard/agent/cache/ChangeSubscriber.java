@@ -220,10 +220,8 @@ final class ChangeSubscriber {
     // Half of the publisher's limit stays free, or all subscribers would start again at once.
     int agentCount = Math.max(1, network.listAllAgents().size());
     cache.retainPartitions(
-        ChangePublisher.MAX_WATCHED_PARTITION_COUNT / 2 / agentCount,
-        poller.connection::watchPartition);
-    indexWatchesByHash.forEach(
-        (hash, watch) -> poller.connection.watchPartition(hash, watch.tableSlot()));
+        ChangePublisher.MAX_WATCHED_PARTITION_COUNT / 2 / agentCount, poller::sendWatch);
+    indexWatchesByHash.forEach((hash, watch) -> poller.sendWatch(hash, watch.tableSlot()));
     return poller.start();
   }
 

@@ -68,6 +68,7 @@ final class Subscription {
   private boolean isClosed;
   private WitnessTerm term = new WitnessTerm(WitnessTerm.INITIAL_ID, 0, List.of());
   private LeaseState leaseState = LeaseState.GRANTED;
+  private long watchCount;
   private long batchNumber;
   private long batchNanos;
   private long minRevocationTimeoutNanos;
@@ -97,7 +98,8 @@ final class Subscription {
     requestBatch();
   }
 
-  void watchTable(int tableSlot) {
+  void recordWatch(int tableSlot) {
+    watchCount++;
     watchedTableSlots.set(tableSlot);
   }
 
@@ -298,7 +300,8 @@ final class Subscription {
             pendingWrites,
             term.id(),
             leaseState == LeaseState.REVOKED,
-            batchNanos - poll.receivedNanos());
+            batchNanos - poll.receivedNanos(),
+            watchCount);
     leaseState = LeaseState.GRANTED;
     batchNumber++;
     queue = new ArrayList<>();

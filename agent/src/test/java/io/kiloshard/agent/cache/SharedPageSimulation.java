@@ -329,7 +329,8 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
               ? subscriberTermId
               : batch.termId(),
           batch.followsRevocation() && defect != Defect.SUBSCRIBER_IGNORES_EARLIER_REVOCATION,
-          batch.pollAgeNanos());
+          batch.pollAgeNanos(),
+          batch.watchCount());
     }
 
     @Override

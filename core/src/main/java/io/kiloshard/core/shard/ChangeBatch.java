@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param termId that of the {@link WitnessTerm} in which {@code leases} can be revoked
  * @param followsRevocation whether writes have stopped waiting for the previous leases
  * @param pollAgeNanos the time from the poll's arrival to the grant of {@code leases}
+ * @param watchCount the watches that the publisher has received over this connection
  */
 public record ChangeBatch(
     List<Change> changes,
@@ -20,7 +21,8 @@ public record ChangeBatch(
     List<PendingWrite> pendingWrites,
     long termId,
     boolean followsRevocation,
-    long pollAgeNanos) {
+    long pollAgeNanos,
+    long watchCount) {
   /**
    * A write that may already be visible, or belong to a partly visible transaction, although its
    * change is not published. A page must wait for it or query its buckets.
