@@ -37,6 +37,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs schema statements on all shards, inside the client's transaction if it has one. */
 public final class DdlEngine {
@@ -44,6 +45,17 @@ public final class DdlEngine {
   private static final Map<String, String> LOCK_TIMEOUT = Map.of("lock_timeout", "5s");
 
   private final CatalogReloader reloader = new CatalogReloader(this);
+
+  private final @Nullable PlacementRequests placementRequests;
+
+  /** Creates an engine for internal schema changes. */
+  public DdlEngine() {
+    this(null);
+  }
+
+  public DdlEngine(@Nullable PlacementRequests placementRequests) {
+    this.placementRequests = placementRequests;
+  }
 
   public static boolean isDdl(List<Token> tokens) {
     return DdlParser.isDdl(tokens);
@@ -63,8 +75,13 @@ public final class DdlEngine {
 
       @Override
       public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-        return MoveWait.awaitMoves(context, statement)
-            .thenCompose(_ -> executeStatement(context, statement));
+        Supplier<CompletableFuture<Result>> action =
+            () ->
+                MoveWait.awaitMoves(context, statement)
+                    .thenCompose(_ -> executeStatement(context, statement));
+        return placementRequests == null
+            ? action.get()
+            : placementRequests.executeStatement(DdlEngine.this, context, statement, action);
       }
     };
   }
