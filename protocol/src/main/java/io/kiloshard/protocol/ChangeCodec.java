@@ -83,6 +83,8 @@ public final class ChangeCodec {
             .addAllPendingWrites(mapList(batch.pendingWrites(), ChangeCodec::encodePendingWrite))
             .setTermId(batch.termId())
             .setFollowsRevocation(batch.followsRevocation())
+            .setPollAgeNanos(batch.pollAgeNanos())
+            .setWatchCount(batch.watchCount())
             .build());
   }
 
@@ -93,7 +95,9 @@ public final class ChangeCodec {
         mapList(batch.getLeasesList(), this::resolveLease),
         mapList(batch.getPendingWritesList(), ChangeCodec::decodePendingWrite),
         batch.getTermId(),
-        batch.getFollowsRevocation());
+        batch.getFollowsRevocation(),
+        batch.getPollAgeNanos(),
+        batch.getWatchCount());
   }
 
   private Changes.Change encodeChange(Change change) {
