@@ -37,7 +37,10 @@ final class CopyScheduler {
     latencyLimit = new LatencyLimit(() -> AgentLoad.countStatements(agent));
     budget =
         new CopyBudget(
-            () -> CopyBudget.computeTargetUtilization(agent.getConfig().getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0, computeArrivingShare()),
+            () ->
+                CopyBudget.computeTargetUtilization(
+                    agent.getConfig().getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0,
+                    computeArrivingShare()),
             CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0,
             latencyLimit,
             Environment::getNanos);
@@ -48,7 +51,8 @@ final class CopyScheduler {
     ClusterConfig config = agent.getConfig();
     String host = config.getNode(agent.getName()).host();
     int importedCount = sumOverShards(ShardMoves::countImportedBuckets);
-    if (importedCount == 0 || config.getNodes(Role.PROXY).stream().anyMatch(proxy -> proxy.host().equals(host))) {
+    if (importedCount == 0
+        || config.getNodes(Role.PROXY).stream().anyMatch(proxy -> proxy.host().equals(host))) {
       return 0;
     }
     // Standbys and the shards of other agents share the host's CPUs too.
@@ -106,7 +110,8 @@ final class CopyScheduler {
 
   double getStreamsPerImport(double sourceLateShare) {
     latencyLimit.adoptBaseline(sourceLateShare);
-    return Math.max(budget.getStreamCount(), CopyBudget.computeMinImportStreamCount(computeArrivingShare()))
+    return Math.max(
+            budget.getStreamCount(), CopyBudget.computeMinImportStreamCount(computeArrivingShare()))
         / Math.max(1, sumOverShards(ShardMoves::countImports));
   }
 

@@ -104,8 +104,7 @@ public final class MoveScheduler {
     MovePlan plan = round.plan().withoutMoves(round.findObsoleteMoves());
     if (plan.rebalanceRequested()
         && ClusterState.listShards(table, ShardInfo.State.CREATING).isEmpty()) {
-      Placement placement =
-          PlacementPlanner.planGrowth(table, plan, loadMonitor.sampleLoad());
+      Placement placement = PlacementPlanner.planGrowth(table, plan, loadMonitor.sampleLoad());
       plan = plan.withMoves(placement.targetsByBucket()).withRebalanceRequested(false);
     }
     if (hasBucketsToDrain(table, plan)) {

@@ -42,7 +42,12 @@ public record ClusterLoad(
     changed.replaceAll(
         (_, report) ->
             new ShardCapacity(
-                report.cpuCount(), List.of(), report.dataBytes(), report.volume(), report.xidAge(), report.multixactAge()));
+                report.cpuCount(),
+                List.of(),
+                report.dataBytes(),
+                report.volume(),
+                report.xidAge(),
+                report.multixactAge()));
     return new ClusterLoad(statementCounts, seconds, changed);
   }
 

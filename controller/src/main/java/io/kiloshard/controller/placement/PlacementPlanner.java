@@ -127,7 +127,9 @@ public final class PlacementPlanner {
     return balancedIds.stream().filter(id -> listBuckets(id).findAny().isEmpty()).toList();
   }
 
-  /** A new shard takes its share of the data too, so only the choice of buckets follows the load. */
+  /**
+   * A new shard takes its share of the data too, so only the choice of buckets follows the load.
+   */
   private void fillEmptyShards(Map<Integer, Integer> countMoves) {
     List<Integer> emptyIds = listEmptyShardIds();
     countMoves.forEach(

@@ -117,7 +117,9 @@ class PlacementPlannerTest {
     Placement placement =
         PlacementPlanner.planGrowth(table, MovePlan.EMPTY, new ClusterLoad(counts, 60, reports));
 
-    assertThat(placement.targetsByBucket().values()).allMatch(shardId -> shardId >= 64).hasSizeBetween(112, 140);
+    assertThat(placement.targetsByBucket().values())
+        .allMatch(shardId -> shardId >= 64)
+        .hasSizeBetween(112, 140);
     var load = new ClusterLoad(counts, 60, Map.of());
     assertThat(placement).isEqualTo(PlacementPlanner.planGrowth(table, MovePlan.EMPTY, load));
     assertThat(computeMaxLoad(applyPlacement(table, placement), load)).isLessThan(1.2);
