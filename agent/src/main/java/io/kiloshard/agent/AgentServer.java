@@ -24,6 +24,7 @@ import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.health.SlowMachines;
@@ -46,7 +47,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An agent process. It serves the shards whose primary the routing table assigns to it. */
-public final class AgentServer implements AutoCloseable {
+public final class AgentServer implements ReloadableServer {
   private final EventLoopGroup group;
 
   /** The loops of the shared page cache. Each starts its thread at its first task. */
@@ -113,6 +114,12 @@ public final class AgentServer implements AutoCloseable {
   }
 
   @Override
+  public void reloadConfig(ClusterConfig newConfig) {
+    metrics.reloadConfig(newConfig);
+    context.addUsers(newConfig.users());
+  }
+
+  @Override
   public void close() {
     shards.close();
     closeActions.reversed().forEach(Runnable::run);
@@ -149,6 +156,7 @@ public final class AgentServer implements AutoCloseable {
     OldTransactionReporter.install(context);
     ActivityReporter.install(context);
     HealthMetrics.install(context);
+    AddedUsers.install(context);
     ArchiveService.install(context);
     ChangeLogService.install(context);
 

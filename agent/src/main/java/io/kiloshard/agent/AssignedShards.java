@@ -136,7 +136,7 @@ final class AssignedShards implements AutoCloseable {
       if (ShardSchema.isStale(connection)
           && OwnershipStore.hasIncompleteBuckets(connection, table)) {
         SchemaMigrator.migrateSchema(connection);
-        ShardRoles.synchronizeRoles(connection, context.getConfig());
+        ShardRoles.synchronizeRoles(connection, context.getRoleConfig());
       }
       connection.setAutoCommit(false);
       ShardSchema.acceptDataLoss(connection, shard);

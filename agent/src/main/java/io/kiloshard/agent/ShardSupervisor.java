@@ -111,7 +111,7 @@ final class ShardSupervisor implements AutoCloseable {
       ShardLocales.checkLocale(connection, agent.getConfig());
       long epoch = EpochFence.raiseEpoch(connection);
       SchemaMigrator.migrateSchema(connection);
-      ShardRoles.synchronizeRoles(connection, agent.getConfig());
+      ShardRoles.synchronizeRoles(connection, agent.getRoleConfig());
       SessionDefaults.storeDefaults(connection, agent.getConfig());
       FilterCosts.lowerCosts(connection);
       ShardInfo current =

@@ -19,6 +19,7 @@ import io.kiloshard.controller.status.StatusPage;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.RoutingTable;
@@ -36,7 +37,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The controller role. Every controller serves the admin API; the elected one carries out jobs. */
-public final class ControllerServer implements AutoCloseable {
+public final class ControllerServer implements ReloadableServer {
   static final String ELECTION_NAME = "controller";
 
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
@@ -96,6 +97,11 @@ public final class ControllerServer implements AutoCloseable {
       server.close();
       throw e;
     }
+  }
+
+  @Override
+  public void reloadConfig(ClusterConfig newConfig) {
+    metrics.reloadConfig(newConfig);
   }
 
   @Override

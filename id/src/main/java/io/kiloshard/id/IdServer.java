@@ -4,6 +4,7 @@ import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.ServerNumbers;
 import io.kiloshard.core.error.SqlException;
@@ -38,7 +39,7 @@ import java.util.stream.Collectors;
  * The id-server role: one event loop issues IDs while another thread keeps the lease ahead. It is
  * also a source of cluster time.
  */
-public final class IdServer implements AutoCloseable {
+public final class IdServer implements ReloadableServer {
   /** An ID has 3 bits for the server number. */
   public static final int NUMBER_COUNT = ServerNumbers.ID_NUMBER_COUNT;
 
@@ -176,6 +177,11 @@ public final class IdServer implements AutoCloseable {
 
   static List<InetSocketAddress> getAddresses(ClusterConfig config) {
     return config.getNodes(Role.ID_SERVER).stream().map(NodeConfig::getRpcAddress).toList();
+  }
+
+  @Override
+  public void reloadConfig(ClusterConfig newConfig) {
+    metrics.reloadConfig(newConfig);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.kiloshard.metadata;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
@@ -23,7 +24,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata role: runs one stock ZooKeeper member once the {@link StartGate} admits it. */
-public final class MetadataServer implements AutoCloseable {
+public final class MetadataServer implements ReloadableServer {
   /**
    * The operator's control method that starts a waiting member without the absent ones. It takes
    * {@link Empty} and returns whether the member was waiting.
@@ -97,6 +98,11 @@ public final class MetadataServer implements AutoCloseable {
   public boolean isLeader() {
     QuorumPeer running = peer;
     return running != null && running.getPeerState() == QuorumPeer.ServerState.LEADING;
+  }
+
+  @Override
+  public void reloadConfig(ClusterConfig newConfig) {
+    metrics.reloadConfig(newConfig);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.health.SlowMachines;
@@ -46,10 +47,12 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A proxy process: the SQL port, and the clients of the shards, ID servers and metadata. */
-public final class ProxyServer implements AutoCloseable {
+public final class ProxyServer implements ReloadableServer {
+  private final AtomicReference<ClusterConfig> currentConfig;
   private final Duration drainTimeout;
   private final MetricsServer metrics;
   private final ClockSampler clockSampler;
@@ -60,6 +63,7 @@ public final class ProxyServer implements AutoCloseable {
   private final RpcServer rpcServer;
 
   private ProxyServer(ClusterConfig config, NodeConfig node) {
+    currentConfig = new AtomicReference<>(config);
     drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
     metrics = MetricsServer.start(config, node.name());
     var loops = new ProxyLoops(config, node);
@@ -94,7 +98,9 @@ public final class ProxyServer implements AutoCloseable {
     RpcSecurity security = RpcSecurity.from(config);
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
     controlClient = new ControlClient(security);
-    var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
+    var slots =
+        new ReplicationSlots(
+            currentConfig::get, view, metadata, controlClient, metrics.getRegistry());
     Map<EventLoop, SessionServices> services =
         createServices(
             config,
@@ -103,7 +109,7 @@ public final class ProxyServer implements AutoCloseable {
             security,
             schemaCleaner,
             slots,
-            new ActivityGatherer(() -> config, view::getRoutingTable, controlClient));
+            new ActivityGatherer(currentConfig::get, view::getRoutingTable, controlClient));
     ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
@@ -128,6 +134,13 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   /** Lets open transactions finish, for at most {@code proxy_drain_millis}, and then stops. */
+  @Override
+  public void reloadConfig(ClusterConfig newConfig) {
+    metrics.reloadConfig(newConfig);
+    currentConfig.set(newConfig);
+    listener.reloadConfig(newConfig);
+  }
+
   @Override
   public void close() {
     metrics.setReadinessCheck(() -> false);

@@ -3,6 +3,7 @@ package io.kiloshard.agent.runtime;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.health.SlowMachines;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the shards of one agent process share. Thread-safe. */
@@ -45,6 +47,7 @@ public final class AgentContext {
   private static final long MAX_SPOOL_BYTES = 16L << 30;
 
   private final ClusterConfig config;
+  private volatile ClusterConfig roleConfig;
   private final String name;
   private final List<EventLoop> eventLoops;
   private final ClusterClock clusterClock;
@@ -72,6 +75,7 @@ public final class AgentContext {
       MetadataStore metadataStore,
       MeterRegistry meterRegistry) {
     this.config = config;
+    roleConfig = config;
     this.name = name;
     this.eventLoops = eventLoops;
     this.clusterClock = clusterClock;
@@ -82,6 +86,24 @@ public final class AgentContext {
     spoolStorage =
         new SpoolFile.Storage(config.getNodeDirectory(name), new AtomicLong(MAX_SPOOL_BYTES));
     routingTable = config.createInitialRoutingTable();
+  }
+
+  /**
+   * Returns the configuration with every user since this agent's start, in the order of their
+   * addition. A removed one keeps its role, because the nodes' own statements may run as that user.
+   */
+  public ClusterConfig getRoleConfig() {
+    return roleConfig;
+  }
+
+  public synchronized void addUsers(List<UserConfig> users) {
+    ClusterConfig known = roleConfig;
+    roleConfig =
+        known.withUsers(
+            Stream.concat(
+                    known.users().stream(),
+                    users.stream().filter(user -> known.findUser(user.name()).isEmpty()))
+                .toList());
   }
 
   public ClusterConfig getConfig() {

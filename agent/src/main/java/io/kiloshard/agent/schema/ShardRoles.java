@@ -23,25 +23,41 @@ public final class ShardRoles {
   public static void synchronizeRoles(Connection connection, ClusterConfig config)
       throws SQLException {
     connection.setAutoCommit(false);
-    List<String> existingRoles =
-        Queries.queryColumn(
-            connection,
-            String.class,
-            "SELECT rolname::text FROM pg_roles WHERE rolname !~ '^kiloshard_' AND "
-                + CLIENT_ROLE_CONDITION);
-    for (String name : existingRoles) {
+    for (String name : listClientRoles(connection)) {
       revokeAccess(connection, name);
     }
-    for (UserConfig user : config.users()) {
+    enableRoles(connection, config, config.users());
+    setPassword(connection, config, ClusterConfig.IMPORT_USER_NAME);
+    setPassword(connection, config, ClusterConfig.MOVER_NAME);
+    connection.setAutoCommit(true);
+  }
+
+  /** Lets {@code users} log in, in one transaction, and changes no other role. */
+  public static void addRoles(Connection connection, ClusterConfig config, List<UserConfig> users)
+      throws SQLException {
+    connection.setAutoCommit(false);
+    enableRoles(connection, config, users);
+    connection.setAutoCommit(true);
+  }
+
+  private static List<String> listClientRoles(Connection connection) throws SQLException {
+    return Queries.queryColumn(
+        connection,
+        String.class,
+        "SELECT rolname::text FROM pg_roles WHERE rolname !~ '^kiloshard_' AND "
+            + CLIENT_ROLE_CONDITION);
+  }
+
+  private static void enableRoles(
+      Connection connection, ClusterConfig config, List<UserConfig> users) throws SQLException {
+    List<String> existingRoles = listClientRoles(connection);
+    for (UserConfig user : users) {
       if (!existingRoles.contains(user.name())) {
         Queries.execute(connection, "CREATE ROLE " + SqlText.quoteIdentifier(user.name()));
       }
       grantAccess(connection, user);
       setPassword(connection, config, user.name());
     }
-    setPassword(connection, config, ClusterConfig.IMPORT_USER_NAME);
-    setPassword(connection, config, ClusterConfig.MOVER_NAME);
-    connection.setAutoCommit(true);
   }
 
   /** The driver sends only a SCRAM verifier, so the password cannot reach the server's log. */

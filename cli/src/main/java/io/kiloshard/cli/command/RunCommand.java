@@ -10,7 +10,9 @@ import io.kiloshard.cli.node.Signals;
 import io.kiloshard.controller.ControllerServer;
 import io.kiloshard.controller.ReplicationFallback;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigWatcher;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.cpu.CompilerPriority;
 import io.kiloshard.core.replication.RestartRequest;
@@ -69,7 +71,9 @@ final class RunCommand implements Callable<Integer> {
     if (node.role() == Role.SHARD) {
       return runPostgres(node);
     }
-    closeOnExit(startServer(config, node.role(), node.name()));
+    ReloadableServer server = startServer(config, node.role(), node.name());
+    closeOnExit(server);
+    ConfigWatcher.startWatching(options.getExistingConfigFile(), config, server::reloadConfig);
     LOG.info("Started {}", node.name());
     Thread.sleep(Long.MAX_VALUE);
     return ExitCode.OK;
@@ -100,7 +104,8 @@ final class RunCommand implements Callable<Integer> {
     return node;
   }
 
-  private AutoCloseable startServer(ClusterConfig config, Role role, String name) throws Exception {
+  private ReloadableServer startServer(ClusterConfig config, Role role, String name)
+      throws Exception {
     if (role == Role.AGENT || role == Role.PROXY) {
       CompilerPriority.lowerOnSmallHost();
     }
@@ -114,15 +119,23 @@ final class RunCommand implements Callable<Integer> {
     };
   }
 
-  private static AutoCloseable startAgent(ClusterConfig config, String name) {
+  private static ReloadableServer startAgent(ClusterConfig config, String name) {
     AgentServer agent = AgentServer.start(config, name);
     AgentContext context = agent.getContext();
     Election fallback =
         ReplicationFallback.joinElection(
             config, config.getNode(name), context.getMetadataStore(), context.getControlClient());
-    return () -> {
-      fallback.close();
-      agent.drainAndClose();
+    return new ReloadableServer() {
+      @Override
+      public void reloadConfig(ClusterConfig newConfig) {
+        agent.reloadConfig(newConfig);
+      }
+
+      @Override
+      public void close() throws InterruptedException {
+        fallback.close();
+        agent.drainAndClose();
+      }
     };
   }
 

@@ -121,6 +121,11 @@ public record ClusterConfig(
         version, secret, dataDirectory, tls, users, settings, postgresql, locale, newNodes);
   }
 
+  public ClusterConfig withUsers(List<UserConfig> newUsers) {
+    return new ClusterConfig(
+        version, secret, dataDirectory, tls, newUsers, settings, postgresql, locale, nodes);
+  }
+
   public ClusterConfig withLocale(@Nullable DatabaseLocale newLocale) {
     return new ClusterConfig(
         version, secret, dataDirectory, tls, users, settings, postgresql, newLocale, nodes);

@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 public final class MetricsServer implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final ClusterConfig config;
+  private volatile ClusterConfig config;
   private final HttpServer server;
   private volatile BooleanSupplier readinessCheck = () -> false;
 
@@ -54,6 +54,11 @@ public final class MetricsServer implements AutoCloseable {
 
   public MeterRegistry getRegistry() {
     return registry;
+  }
+
+  /** Accepts the users of {@code newConfig} from now on. */
+  public void reloadConfig(ClusterConfig newConfig) {
+    config = newConfig;
   }
 
   /** Sets the check behind {@code /ready}. It is called on an HTTP thread. */

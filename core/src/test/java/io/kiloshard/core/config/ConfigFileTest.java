@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigFileTest {
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
-  private static final String VALID_TEXT =
+  static final String VALID_TEXT =
       """
       version: 1
       secret: 0123456789abcdef0123456789abcdef

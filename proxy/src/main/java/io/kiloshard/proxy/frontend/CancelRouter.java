@@ -22,7 +22,7 @@ final class CancelRouter {
 
   private final ConnectionRegistry connections;
   private final ControlClient controlClient;
-  private final List<NodeConfig> proxies;
+  private volatile List<NodeConfig> proxies;
   private final Semaphore forwardPermits = new Semaphore(MAX_CONCURRENT_FORWARDS);
 
   CancelRouter(
@@ -42,17 +42,22 @@ final class CancelRouter {
         });
   }
 
+  void setProxies(List<NodeConfig> newProxies) {
+    proxies = newProxies;
+  }
+
   /** Completes, on any thread, once the session has seen the request or cannot be reached. */
   CompletableFuture<Void> routeCancel(CancelKey key) {
     int proxyIndex = SessionActivity.findProxyIndex(key.processId());
     if (proxyIndex == connections.getProxyIndex()) {
       return connections.cancelStatement(key);
     }
-    if (proxyIndex >= proxies.size() || !forwardPermits.tryAcquire()) {
+    List<NodeConfig> known = proxies;
+    if (proxyIndex >= known.size() || !forwardPermits.tryAcquire()) {
       return CompletableFuture.allOf();
     }
     return CompletableFuture.runAsync(
-        () -> forwardCancel(proxies.get(proxyIndex), key), Thread::startVirtualThread);
+        () -> forwardCancel(known.get(proxyIndex), key), Thread::startVirtualThread);
   }
 
   private void forwardCancel(NodeConfig proxy, CancelKey key) {

@@ -44,6 +44,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private final Future<?> loginTimeout;
   private @Nullable Login login;
   private @Nullable CancelKey cancelKey;
+  private String user = "";
   private @Nullable Established established;
   private @Nullable ReplicationProtocol replication;
 
@@ -222,6 +223,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
   }
 
+  void closeIfUserRemoved() {
+    if (!context.credentials().hasUser(user)) {
+      terminate(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because user \"" + user + "\" was removed"));
+    }
+  }
+
   void closeIfDrained() {
     if (context.connections().isDraining() && isStreaming()) {
       terminateByAdministrator();
@@ -267,6 +277,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     }
     CancelKey key = context.connections().addConnection(this);
     cancelKey = key;
+    user = parameters.user();
+    // A reload during the login has not seen this connection.
+    closeIfUserRemoved();
+    if (isTerminated) {
+      return;
+    }
     Session.open(services, this, parameters.user(), parameters.settings())
         .whenComplete(
             (session, failure) -> {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -108,9 +109,13 @@ final class ConnectionRegistry {
   /** Closes each connection as soon as it is idle outside a transaction. */
   void startDraining() {
     isDraining = true;
+    runOnLoops(ClientConnection::closeIfDrained);
+  }
+
+  void runOnLoops(Consumer<ClientConnection> action) {
     connections
         .values()
-        .forEach(connection -> connection.getEventLoop().execute(connection::closeIfDrained));
+        .forEach(connection -> connection.getEventLoop().execute(() -> action.accept(connection)));
   }
 
   boolean isDraining() {

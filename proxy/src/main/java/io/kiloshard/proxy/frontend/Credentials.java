@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.frontend;
 
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.pgwire.ScramKeys;
 import io.kiloshard.pgwire.server.ScramServer;
 import java.util.HashMap;
@@ -8,26 +9,36 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
-/** The SCRAM keys of the configured users, derived once at start-up. */
+/** The SCRAM keys of the configured users. Thread-safe. */
 final class Credentials {
   private static final int ITERATION_COUNT = 4096;
   private static final int SALT_BYTES = 16;
 
   private final ClusterConfig config;
-  private final Map<String, List<ScramKeys>> keysByUser = new HashMap<>();
+  private volatile Map<String, List<ScramKeys>> keysByUser = Map.of();
 
   Credentials(ClusterConfig config) {
     this.config = config;
-    config.users().forEach(user -> addUser(user.name(), user.listPasswords()));
-    addUser(ClusterConfig.IMPORT_USER_NAME, List.of(config.deriveImportPassword()));
+    reloadUsers(config.users());
   }
 
-  private void addUser(String name, List<String> passwords) {
-    keysByUser.put(
-        name,
-        passwords.stream()
-            .map(password -> ScramKeys.deriveKeys(password, deriveSalt(name), ITERATION_COUNT))
-            .toList());
+  /** Derives keys, which takes milliseconds for each password. */
+  void reloadUsers(List<UserConfig> users) {
+    Map<String, List<ScramKeys>> keys = new HashMap<>();
+    users.forEach(user -> keys.put(user.name(), deriveKeys(user.name(), user.listPasswords())));
+    String importer = ClusterConfig.IMPORT_USER_NAME;
+    keys.put(importer, deriveKeys(importer, List.of(config.deriveImportPassword())));
+    keysByUser = keys;
+  }
+
+  boolean hasUser(String name) {
+    return keysByUser.containsKey(name);
+  }
+
+  private List<ScramKeys> deriveKeys(String name, List<String> passwords) {
+    return passwords.stream()
+        .map(password -> ScramKeys.deriveKeys(password, deriveSalt(name), ITERATION_COUNT))
+        .toList();
   }
 
   /** An unknown user gets an exchange that cannot be told from one with a wrong password. */

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.frontend;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
@@ -83,6 +84,13 @@ public final class SqlListener {
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(initializer),
             node.getListenAddress(node.port()));
+  }
+
+  /** As in PostgreSQL, a changed password ends no session. Those of a removed user end. */
+  public void reloadConfig(ClusterConfig config) {
+    context.credentials().reloadUsers(config.users());
+    context.cancelRouter().setProxies(config.getNodes(Role.PROXY));
+    context.connections().runOnLoops(ClientConnection::closeIfUserRemoved);
   }
 
   /** Stops accepting connections, and waits up to {@code timeout} for transactions to end. */

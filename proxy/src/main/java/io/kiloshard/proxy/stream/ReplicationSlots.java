@@ -19,6 +19,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +34,11 @@ public final class ReplicationSlots {
 
   final ChangeLogClient logs;
   final Counter changeCounter;
-  private final ClusterConfig config;
+  private final Supplier<ClusterConfig> config;
   private final MetadataStore metadata;
 
   public ReplicationSlots(
-      ClusterConfig config,
+      Supplier<ClusterConfig> config,
       ClusterView view,
       MetadataStore metadata,
       ControlClient client,
@@ -51,6 +52,7 @@ public final class ReplicationSlots {
   /** Does not block. */
   public void checkAccess(String userName) {
     if (config
+        .get()
         .findUser(userName)
         .filter(user -> user.access() == AccessLevel.MIGRATION)
         .isEmpty()) {
@@ -62,7 +64,7 @@ public final class ReplicationSlots {
 
   /** Returns a number that identifies the cluster. Does not block. */
   public long getSystemId() {
-    return HexFormat.fromHexDigitsToLong(config.deriveSecret("system-identifier"), 0, 15);
+    return HexFormat.fromHexDigitsToLong(config.get().deriveSecret("system-identifier"), 0, 15);
   }
 
   /**
@@ -71,7 +73,7 @@ public final class ReplicationSlots {
    */
   public String formatSnapshotName(long timestamp) {
     return "%016x-%s"
-        .formatted(timestamp, config.deriveSecret("snapshot:" + timestamp).substring(0, 16));
+        .formatted(timestamp, config.get().deriveSecret("snapshot:" + timestamp).substring(0, 16));
   }
 
   /** Does not block. */
