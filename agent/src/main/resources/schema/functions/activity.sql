@@ -7,23 +7,39 @@ RETURN (activity -> 'backend_pid')::integer;
 CREATE OR REPLACE FUNCTION kiloshard.pg_blocking_pids(activity jsonb, pid integer) RETURNS integer[] STABLE STRICT
 RETURN ARRAY(SELECT jsonb_array_elements(activity #> ARRAY['blocking_pids', pid::text])::integer);
 
+CREATE OR REPLACE FUNCTION kiloshard.convert_unix_micros(micros bigint) RETURNS timestamptz STABLE
+RETURN timestamptz 'epoch' + nullif(micros, 0) * interval '1 microsecond';
+
+-- SessionColumns describes the encoding.
 CREATE OR REPLACE FUNCTION kiloshard.pg_list_sessions(activity jsonb)
 RETURNS TABLE (datid oid, datname name, pid integer, leader_pid integer, usesysid oid, usename name,
                application_name text, client_addr inet, client_hostname text, client_port integer,
                backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state_change timestamptz,
                wait_event_type text, wait_event text, state text, backend_xid xid, backend_xmin xid, query_id bigint,
                query text, backend_type text, proxy text, shards text[], wait_shard text)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT d.oid, datname, pid, NULL::integer, r.oid, usename, application_name, client_addr, NULL, client_port,
-         backend_start, xact_start, query_start, state_change, wait_event_type, wait_event, state, NULL::xid, NULL::xid,
-         query_id, query, backend_type, proxy, shards, wait_shard
-    FROM jsonb_to_recordset(activity -> 'sessions')
-           s(pid integer, usename name, application_name text, client_addr inet, client_port integer,
-             backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state_change timestamptz,
-             wait_event_type text, wait_event text, state text, query_id bigint, query text, backend_type text,
-             proxy text, shards text[], wait_shard text)
-    LEFT JOIN pg_roles r ON rolname = usename, pg_database d
-   WHERE datname = current_database()
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  s jsonb = activity -> 'sessions';
+  texts jsonb = s -> 'texts';
+BEGIN
+  RETURN QUERY
+  SELECT d.oid, d.datname, c.pid, NULL::integer, r.oid, (texts ->> c.usename)::name, texts ->> c.application,
+         (texts ->> c.address)::inet, NULL, c.port, kiloshard.convert_unix_micros(c.backend_start),
+         kiloshard.convert_unix_micros(c.xact_start), kiloshard.convert_unix_micros(c.query_start),
+         kiloshard.convert_unix_micros(c.state_change), texts ->> c.wait_type, texts ->> c.wait_event,
+         texts ->> c.state, NULL::xid, NULL::xid, c.query_id, texts ->> c.query, texts ->> c.backend_type,
+         texts ->> c.proxy, (texts ->> c.shards)::text[], texts ->> c.wait_shard
+    FROM unnest((s ->> 'pid')::int[], (s ->> 'usename')::int[], (s ->> 'application_name')::int[],
+                (s ->> 'client_addr')::int[], (s ->> 'client_port')::int[], (s ->> 'backend_start')::int8[],
+                (s ->> 'xact_start')::int8[], (s ->> 'query_start')::int8[], (s ->> 'state_change')::int8[],
+                (s ->> 'wait_event_type')::int[], (s ->> 'wait_event')::int[], (s ->> 'state')::int[],
+                (s ->> 'query_id')::int8[], (s ->> 'query')::int[], (s ->> 'backend_type')::int[],
+                (s ->> 'proxy')::int[], (s ->> 'shards')::int[], (s ->> 'wait_shard')::int[])
+           c(pid, usename, application, address, port, backend_start, xact_start, query_start, state_change, wait_type,
+             wait_event, state, query_id, query, backend_type, proxy, shards, wait_shard)
+    LEFT JOIN pg_roles r ON rolname = (texts ->> c.usename)::name,
+         (SELECT oid, pg_database.datname FROM pg_database WHERE pg_database.datname = current_database()) d;
+END
 $$;
 
 CREATE OR REPLACE FUNCTION kiloshard.pg_list_locks(activity jsonb)

@@ -35,8 +35,11 @@ public final class ActivityReporter {
                'blocker_pids', CASE WHEN wait_event_type = 'Lock' THEN pg_blocking_pids(pid) ELSE '{}' END,
                'is_old', xact_start < now() - interval '1 second',
                'columns', json_build_object(
-                 'usename', usename, 'application_name', application_name, 'backend_start', backend_start,
-                 'xact_start', xact_start, 'query_start', query_start, 'state_change', state_change,
+                 'usename', usename, 'application_name', application_name,
+                 'backend_start', (extract(epoch FROM backend_start) * 1e6)::int8,
+                 'xact_start', (extract(epoch FROM xact_start) * 1e6)::int8,
+                 'query_start', (extract(epoch FROM query_start) * 1e6)::int8,
+                 'state_change', (extract(epoch FROM state_change) * 1e6)::int8,
                  'wait_event_type', wait_event_type, 'wait_event', wait_event, 'state', state, 'query', query,
                  'backend_type', replace(backend_type, 'client backend', 'shard backend')))::text
         FROM pg_stat_activity LEFT JOIN (

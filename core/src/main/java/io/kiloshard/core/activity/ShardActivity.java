@@ -54,7 +54,8 @@ public record ShardActivity(
    * @param blockerPids as {@code pg_blocking_pids} returns them
    * @param advisoryKey the lock for which it waits
    * @param isOld whether its transaction has lasted a second
-   * @param columns its row of {@code pg_stat_activity}
+   * @param columns its row of {@code pg_stat_activity}, with times in microseconds since the Unix
+   *     epoch
    */
   public record Backend(
       int pid,

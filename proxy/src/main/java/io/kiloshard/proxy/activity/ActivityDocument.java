@@ -3,16 +3,13 @@ package io.kiloshard.proxy.activity;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.core.activity.ActivitySection;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.json.Json;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON document that the functions in activity.sql read. A privileged user has the rights of
@@ -76,10 +73,6 @@ public final class ActivityDocument {
     return permittedProcessIds.contains(processId);
   }
 
-  static @Nullable String formatTime(long epochMicros) {
-    return epochMicros == 0 ? null : Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS).toString();
-  }
-
   private boolean mayAccess(String owner) {
     return isPrivileged || owner.equals(user);
   }
@@ -108,7 +101,7 @@ public final class ActivityDocument {
                         session ->
                             processIdsBySession.put(session.sessionId(), session.processId())));
     Map<Integer, ProcessState> processes = new HashMap<>();
-    List<ObjectNode> rows = new ArrayList<>();
+    var rows = new SessionColumns();
     ArrayNode locks = root.putArray("locks");
     state
         .shardsById()
@@ -122,7 +115,9 @@ public final class ActivityDocument {
                       processIdsBySession,
                       processes);
               translator.recordWaits();
-              rows.addAll(translator.listShardProcesses());
+              translator
+                  .listShardProcesses()
+                  .forEach(row -> rows.addRow(isPrivileged ? row : hideDetails(row)));
               locks.addAll(translator.listLocks());
             });
     state
@@ -132,16 +127,11 @@ public final class ActivityDocument {
               for (SessionActivity session : listing.sessions()) {
                 ProcessState process =
                     processes.getOrDefault(session.processId(), new ProcessState());
-                rows.add(describeSession(session, process, state).put("proxy", proxyName));
+                ObjectNode row = describeSession(session, process, state).put("proxy", proxyName);
+                rows.addRow(mayAccess(session.user()) ? row : hideDetails(row));
               }
             });
-    ArrayNode sessions = root.putArray("sessions");
-    for (ObjectNode row : rows) {
-      sessions.add(
-          mayAccess(row.path("proxy").isMissingNode() ? "" : row.path("usename").asText())
-              ? row
-              : row.retain("pid", "usename", "application_name").put("query", HIDDEN_QUERY));
-    }
+    rows.writeTo(root.putObject("sessions"));
     ObjectNode blockingPids = root.putObject("blocking_pids");
     processes.forEach(
         (processId, process) -> {
@@ -149,6 +139,10 @@ public final class ActivityDocument {
             process.blockerIds.forEach(blockingPids.putArray(processId.toString())::add);
           }
         });
+  }
+
+  private static ObjectNode hideDetails(ObjectNode row) {
+    return row.retain("pid", "usename", "application_name").put("query", HIDDEN_QUERY);
   }
 
   private static ObjectNode describeSession(
@@ -161,10 +155,10 @@ public final class ActivityDocument {
             .put("application_name", session.applicationName())
             .put("client_addr", session.clientHost())
             .put("client_port", session.clientPort())
-            .put("backend_start", formatTime(session.connectionStartMicros()))
-            .put("xact_start", formatTime(session.transactionStartMicros()))
-            .put("query_start", formatTime(session.statementStartMicros()))
-            .put("state_change", formatTime(session.stateStartMicros()))
+            .put("backend_start", session.connectionStartMicros())
+            .put("xact_start", session.transactionStartMicros())
+            .put("query_start", session.statementStartMicros())
+            .put("state_change", session.stateStartMicros())
             .put("state", session.state())
             .put("query", session.query())
             .put("backend_type", "client backend");
@@ -172,8 +166,9 @@ public final class ActivityDocument {
       row.put("query_id", session.queryId());
     }
     process.shardIds.addAll(session.shardIds());
-    ArrayNode shardNames = row.putArray("shards");
-    process.shardIds.forEach(shardId -> shardNames.add(state.routing().getShardName(shardId)));
+    row.put(
+        "shards",
+        SqlText.formatArray(process.shardIds.stream().map(state.routing()::getShardName)));
     if (!session.state().equals(SessionActivity.ACTIVE)) {
       return row.put("wait_event_type", "Client").put("wait_event", "ClientRead");
     }

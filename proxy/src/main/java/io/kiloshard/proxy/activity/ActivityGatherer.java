@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -37,15 +38,20 @@ import java.util.stream.Collectors;
 public final class ActivityGatherer {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** Each gathering holds the state of the whole cluster in memory. */
-  private static final int MAX_CONCURRENT_COUNT = 8;
+  /** The gatherings in progress share a quarter of the heap, in this many parts. */
+  private static final int PERMIT_COUNT = 16;
+
+  private static final long BYTES_PER_ROW = 1024;
 
   private static final long QUEUE_TIMEOUT_SECONDS = 10;
 
   private final Supplier<ClusterConfig> config;
   private final Supplier<RoutingTable> routing;
   private final ControlClient client;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_COUNT, true);
+  private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
+
+  /** What the latest gathering of those sections would have needed. */
+  private final Map<Set<ActivitySection>, Integer> permitCounts = new ConcurrentHashMap<>();
 
   public ActivityGatherer(
       Supplier<ClusterConfig> config, Supplier<RoutingTable> routing, ControlClient client) {
@@ -58,7 +64,8 @@ public final class ActivityGatherer {
   public ActivityDocument gatherActivity(
       Set<ActivitySection> sections, String user, int processId, List<String> warnings)
       throws InterruptedException {
-    if (!permits.tryAcquire(QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+    int permitCount = permitCounts.getOrDefault(sections, PERMIT_COUNT / 2);
+    if (!permits.tryAcquire(permitCount, QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       throw new SqlException(
           SqlState.OVERLOADED, "too many concurrent queries of the cluster's statistics views");
     }
@@ -69,10 +76,14 @@ public final class ActivityGatherer {
               .findUser(user)
               .filter(found -> found.access() == AccessLevel.MIGRATION)
               .isPresent();
-      return new ActivityDocument(
-          gatherState(sections, warnings), sections, user, processId, isPrivileged);
+      ClusterState state = gatherState(sections, warnings);
+      long permitBytes = Runtime.getRuntime().maxMemory() / 4 / PERMIT_COUNT;
+      permitCounts.put(
+          sections,
+          Math.clamp(1 + state.rowCount() * BYTES_PER_ROW / permitBytes, 1, PERMIT_COUNT));
+      return new ActivityDocument(state, sections, user, processId, isPrivileged);
     } finally {
-      permits.release();
+      permits.release(permitCount);
     }
   }
 
@@ -152,7 +163,10 @@ public final class ActivityGatherer {
         StatementTable.mergeTotals(
             statements.values().stream().map(StatementTotals.Listing::statements).toList()),
         shardsById,
-        missingShardIds);
+        missingShardIds,
+        sessions.values().stream().mapToLong(listing -> listing.sessions().size()).sum()
+            + statements.values().stream().mapToLong(listing -> listing.statements().size()).sum()
+            + shardsById.values().stream().mapToLong(shard -> shard.locks().size()).sum());
   }
 
   private <R> Map<String, CompletableFuture<R>> callProxies(

@@ -11,4 +11,5 @@ record ClusterState(
     Map<String, SessionActivity.Listing> sessionsByProxy,
     List<StatementTotals> statements,
     Map<Integer, ShardActivity> shardsById,
-    List<Integer> missingShardIds) {}
+    List<Integer> missingShardIds,
+    long rowCount) {}

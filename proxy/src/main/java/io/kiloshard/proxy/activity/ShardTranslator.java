@@ -2,7 +2,10 @@ package io.kiloshard.proxy.activity;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.core.activity.ShardActivity;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.json.Json;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,9 +136,11 @@ final class ShardTranslator {
       if (processId < 0
           && backend.pid() == backend.leaderPid()
           && notablePids.contains(backend.pid())) {
-        ObjectNode row = backend.columns().put("pid", processId);
-        row.putArray("shards").add(shardName);
-        rows.add(row);
+        rows.add(
+            backend
+                .columns()
+                .put("pid", processId)
+                .put("shards", SqlText.formatArray(Stream.of(shardName))));
       }
     }
     return rows;
@@ -173,7 +179,7 @@ final class ShardTranslator {
             .put("mode", wait.reason().equals("table_lock") ? "AccessShareLock" : "ExclusiveLock")
             .put("granted", false)
             .put("fastpath", false)
-            .put("waitstart", ActivityDocument.formatTime(wait.startMicros()))
+            .put("waitstart", Instant.EPOCH.plus(wait.startMicros(), ChronoUnit.MICROS).toString())
             .put("shard", shardName);
     String key = wait.advisoryKey();
     if (key == null) {

@@ -105,7 +105,8 @@ public final class Functions {
   }
 
   static boolean isShardLocal(FunctionCall call) {
-    return SHARD_LOCAL.matcher(call.getName()).matches();
+    return SHARD_LOCAL.matcher(call.getName()).matches()
+        && !call.names().equals(List.of("kiloshard", "pg_backend_pid"));
   }
 
   static boolean readsHome(FunctionCall call) {

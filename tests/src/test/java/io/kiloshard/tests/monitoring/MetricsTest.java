@@ -56,11 +56,12 @@ class MetricsTest {
     }
     Set<String> expected = findNames(Files.readString(Path.of("../deploy", fileName)));
     assertThat(expected).hasSizeGreaterThan(10);
-    // The agent exports its waits periodically.
-    Polling.waitUntil(
-        "the waits are exported",
-        () -> listExportedNames().contains("kiloshard_agent_wait_seconds_total"));
-    assertThat(listExportedNames()).containsAll(expected);
+    // Some metrics appear with their first sample.
+    try {
+      Polling.waitUntil("all are exported", () -> listExportedNames().containsAll(expected));
+    } finally {
+      assertThat(listExportedNames()).containsAll(expected);
+    }
   }
 
   @Test
