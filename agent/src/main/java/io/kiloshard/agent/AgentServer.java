@@ -27,6 +27,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.TimeSlice;
 import io.kiloshard.core.health.SlowMachines;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
@@ -168,11 +169,23 @@ public final class AgentServer implements ReloadableServer {
     return Objects.requireNonNull(loops.get(loop));
   }
 
+  private @Nullable EventLoopGroup startSocketLoops() {
+    int threadCount = context.getConfig().getInt(Setting.AGENT_SOCKET_THREADS);
+    if (threadCount == 0) {
+      return null;
+    }
+    EventLoopGroup socketLoops = Transport.createEventLoopGroup("socket", threadCount);
+    socketLoops.forEach(loop -> loop.execute(TimeSlice::shortenForCurrentThread));
+    closeActions.add(() -> Transport.stopEventLoopGroup(socketLoops));
+    return socketLoops;
+  }
+
   private void startServing() {
     NodeConfig node = context.getConfig().getNode(context.getName());
     server =
         RpcServer.start(
             context.getEventLoops(),
+            startSocketLoops(),
             node.getListenAddress(node.rpcPort()),
             RpcSecurity.from(context.getConfig()),
             context.getControlMethods(),
