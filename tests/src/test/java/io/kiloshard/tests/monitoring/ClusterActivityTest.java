@@ -214,7 +214,10 @@ class ClusterActivityTest {
     String filter =
         " FROM pg_stat_activity WHERE application_name = 'leaking pool' AND pid <> pg_backend_pid()";
 
-    waitForRow("SELECT count(pg_terminate_backend(pid))%1$s AND (SELECT count(*)%1$s) = 120".formatted(filter), "120");
+    waitForRow(
+        "SELECT count(pg_terminate_backend(pid))%1$s AND (SELECT count(*)%1$s) = 120"
+            .formatted(filter),
+        "120");
     for (Connection connection : pool) {
       Polling.waitUntil("the connection is closed", () -> !connection.isValid(30));
     }
@@ -256,7 +259,11 @@ class ClusterActivityTest {
         "SELECT tup_inserted FROM pg_stat_database s JOIN pg_database d ON d.oid = datid WHERE s.datname = 'kiloshard'";
     Polling.waitUntil(
         "the counter equals the sum over the shards",
-        () -> queryLong(operator, query) == cluster.queryShards(query).stream().mapToLong(row -> Long.parseLong(row.getFirst())).sum());
+        () ->
+            queryLong(operator, query)
+                == cluster.queryShards(query).stream()
+                    .mapToLong(row -> Long.parseLong(row.getFirst()))
+                    .sum());
     waitForRow(
         "SELECT count(*), (SELECT count(*) FROM pg_stat_replication) FROM pg_stat_bgwriter, pg_stat_archiver, pg_stat_wal",
         "1",
@@ -277,8 +284,7 @@ class ClusterActivityTest {
     try {
       Polling.waitUntil(
           "the query succeeds with a warning",
-          () -> queryWarnings(operator, query).stream()
-                  .anyMatch(text -> text.contains(nodeName)));
+          () -> queryWarnings(operator, query).stream().anyMatch(text -> text.contains(nodeName)));
     } finally {
       if (isServer) {
         cluster.startNode(nodeName);
@@ -297,7 +303,9 @@ class ClusterActivityTest {
   @Test
   void joinsShardedTable() throws SQLException {
     executeSql(operator, "INSERT INTO notes VALUES (%s)".formatted(getPid(operator)));
-    waitForRow("SELECT state FROM pg_stat_activity JOIN notes ON id = pid WHERE pid = pg_backend_pid()", "active");
+    waitForRow(
+        "SELECT state FROM pg_stat_activity JOIN notes ON id = pid WHERE pid = pg_backend_pid()",
+        "active");
   }
 
   @Test
