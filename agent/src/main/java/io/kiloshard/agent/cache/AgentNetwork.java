@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Connects one event loop's shared page cache to the other agents. Confined to the event loop. */
 final class AgentNetwork implements SubscriberNetwork {
@@ -46,6 +47,15 @@ final class AgentNetwork implements SubscriberNetwork {
   @Override
   public List<LoopAddress> listAgents(int shardId) {
     return agent.getRoutingTable().findShard(shardId).map(this::listOwners).orElse(List.of());
+  }
+
+  @Override
+  public @Nullable LoopAddress findPrimaryAgent(int shardId) {
+    return agent
+        .getRoutingTable()
+        .findShard(shardId)
+        .map(shard -> LoopAddress.of(shard.getPrimaryNode(), shardId, agent.getEventLoops().size()))
+        .orElse(null);
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.move.CancelMoves;
 import io.kiloshard.core.move.StartMove;
+import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.Empty;
@@ -77,7 +78,11 @@ public final class ShardMoves {
             MovePeers.BeginImport.class,
             request -> shards.apply(request.attempt().targetShardId()).beginImport(request))
         .registerMethod(
-            MovePeers.GET_STREAM_COUNT, Empty.class, _ -> scheduler.getStreamsPerImport())
+            MovePeers.GET_STREAM_COUNT,
+            MovePeers.GetStreamCount.class,
+            request -> scheduler.getStreamsPerImport(request.baselineLateShare()))
+        .registerMethod(
+            PlacementPlan.STREAM_COUNT_METHOD, Empty.class, _ -> scheduler.getStreamsPerExport())
         .registerMethod(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,
@@ -112,6 +117,12 @@ public final class ShardMoves {
 
   int countImports() {
     return store.getOwnership().imports().size();
+  }
+
+  int countImportedBuckets() {
+    return store.getOwnership().imports().stream()
+        .mapToInt(attempt -> attempt.buckets().size())
+        .sum();
   }
 
   private void start() {

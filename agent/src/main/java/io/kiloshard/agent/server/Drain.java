@@ -1,7 +1,10 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.runtime.LockWaiters;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.transaction.TransactionTable;
 import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.shard.TransactionId;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -72,8 +75,7 @@ public final class Drain {
 
   /** Whether a transaction, its snapshot or a session-level lock is likely to outlast a drain. */
   public boolean hasOldTransaction() {
-    long limitNanos = Environment.getNanos() - OLD_TRANSACTION_AGE.toNanos();
-    return !testAll(executor -> !executor.hasTransactionBefore(limitNanos));
+    return hasTransactionBefore(Environment.getNanos() - OLD_TRANSACTION_AGE.toNanos());
   }
 
   public boolean hasSessionLock() {
@@ -90,11 +92,15 @@ public final class Drain {
           executor.snapshots.setDraining(true);
           executor.setMaxStartMillis(startMillis);
         });
+    var blocked = new BlockedTransactions(this::hasBlockedTransaction, this::hasTransactionBefore);
     while (!tryStartDraining(ignoresSessionLocks)) {
       if (!sleepUnlessExpired(progress)) {
         return false;
       }
-      if (progress.advancesLimit(Environment.getNanos())) {
+      // A session-level lock counts as a transaction that never ends.
+      if (!ignoresSessionLocks
+              && blocked.recordPoll(Environment.getNanos(), progress.getTransactionCount())
+          || progress.advancesLimit(Environment.getNanos())) {
         long nowMillis = Environment.getEpochMillis();
         updateAll(executor -> executor.setMaxStartMillis(nowMillis));
       }
@@ -105,6 +111,20 @@ public final class Drain {
       }
     }
     return true;
+  }
+
+  /** A lock waiter that is idle on one of the shards waits on another shard. */
+  private boolean hasBlockedTransaction() {
+    List<TransactionId> waiterIds =
+        shards.getFirst().getService(LockWaiters.class).fetchWaiterIds();
+    return !testAll(
+        executor ->
+            waiterIds.stream()
+                .noneMatch(executor.getRuntime().getService(TransactionTable.class)::isIdle));
+  }
+
+  private boolean hasTransactionBefore(long limitNanos) {
+    return !testAll(executor -> !executor.hasTransactionBefore(limitNanos));
   }
 
   /** Admits all requests again. May be called on the event loop. */

@@ -1,16 +1,21 @@
 package io.kiloshard.agent.cache;
 
+import static io.kiloshard.agent.cache.PageMessages.SETTINGS;
+import static io.kiloshard.agent.cache.PageMessages.createParameters;
+import static io.kiloshard.agent.cache.PageMessages.createRowScope;
+import static io.kiloshard.agent.cache.PageMessages.createWrite;
+import static io.kiloshard.agent.cache.PageMessages.decodePage;
+import static io.kiloshard.agent.cache.PageMessages.encodeLong;
+import static io.kiloshard.agent.cache.PageMessages.hashPartition;
+
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -37,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,9 +53,6 @@ import java.util.stream.Stream;
  */
 class PageSimulation implements PageSource {
   static final TableName TABLE = new TableName("public", "t");
-  private static final WriteScope.PartitionColumn COLUMN =
-      new WriteScope.PartitionColumn(1, TypeOids.INT8);
-  private static final SessionSettings SETTINGS = new SessionSettings("user", Map.of());
   private static final PageQuery QUERY =
       new PageQuery(
           ShardStatement.of(Access.READ, "page"),
@@ -101,6 +104,7 @@ class PageSimulation implements PageSource {
   long tableCommitAgeNanos = ShardReply.NO_COMMIT;
 
   private IndexSimulation index;
+  private long lastTimestamp;
 
   /** The pages whose entries came from the index. */
   int indexedPageCount;
@@ -199,11 +203,6 @@ class PageSimulation implements PageSource {
     return event;
   }
 
-  static long hashPartition(long partition) {
-    return PartitionHashes.hashValue(COLUMN, TypeOids.INT8, true, encodeLong(partition))
-        .orElseThrow();
-  }
-
   void readPage(ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
     service.readPage(this, request, replySink);
   }
@@ -290,13 +289,24 @@ class PageSimulation implements PageSource {
         request,
         inTransaction ? _ -> {} : acknowledge,
         (observed, replySink) -> {
-          Runnable reply =
-              () -> replySink.accept(createWriteReply(key, value, !observed.equals(request)));
+          ShardReply.Completed reply = createWriteReply(key, value, !observed.equals(request));
           if (inTransaction) {
-            reply.run();
+            replySink.accept(reply);
           }
           scheduleCommit(
-              buckets, key, isDelete ? null : value, inTransaction ? endTransaction : reply);
+              buckets,
+              key,
+              isDelete ? null : value,
+              timestamp -> {
+                if (!inTransaction) {
+                  return () -> replySink.accept(reply.withTimestamp(timestamp));
+                }
+                // Some transactions end without a last step.
+                if (value % 3 > 0) {
+                  observer.beginCommit(transaction.id()).finish();
+                }
+                return endTransaction;
+              });
         });
   }
 
@@ -306,41 +316,7 @@ class PageSimulation implements PageSource {
     return value % 20 < 18 && value % 7 != 6;
   }
 
-  static WriteScope createRowScope(boolean isDelete) {
-    return new WriteScope(
-        List.of(TABLE),
-        List.of(COLUMN),
-        false,
-        isDelete ? null : new WriteScope.Target("t", List.of("value")));
-  }
-
-  static ShardRequest.Execute createWrite(
-      int shardId, BucketSet buckets, WriteScope scope, ShardRequest.Participation transaction) {
-    var statement =
-        new ShardStatement("write", null, new int[0], Access.WRITE, scope)
-            .withEffects(new Effects(null, null, Set.of()));
-    return createRequest(shardId, buckets, statement, transaction);
-  }
-
-  static ShardRequest.Execute createRequest(
-      int shardId,
-      BucketSet buckets,
-      ShardStatement statement,
-      ShardRequest.Participation transaction) {
-    return new ShardRequest.Execute(
-        shardId,
-        new ShardCall(statement, Parameters.EMPTY),
-        SETTINGS,
-        null,
-        buckets,
-        1,
-        transaction,
-        0,
-        0,
-        0);
-  }
-
-  ShardReply createWriteReply(long key, long value, boolean isCaptured) {
+  ShardReply.Completed createWriteReply(long key, long value, boolean isCaptured) {
     return createReply(
         List.of(List.of(key % PARTITION_COUNT, value, key).subList(0, isCaptured ? 3 : 1)), false);
   }
@@ -352,9 +328,12 @@ class PageSimulation implements PageSource {
     observers.get(shardId).endTransaction(id, true);
   }
 
-  private void scheduleCommit(BucketSet buckets, Long key, Long value, Runnable observeCommit) {
+  /** {@code beginCommit} gets the timestamp, and returns the agent's observation of the end. */
+  private void scheduleCommit(
+      BucketSet buckets, Long key, Long value, LongFunction<Runnable> beginCommit) {
     events.add(
         () -> {
+          Runnable observeCommit = beginCommit.apply(++lastTimestamp);
           commitRow(key, value);
           events.add(
               () -> {
@@ -402,12 +381,6 @@ class PageSimulation implements PageSource {
         0,
         0,
         new long[observers.size()]);
-  }
-
-  static List<List<Long>> decodePage(ShardReply.Page page) {
-    return page.rows().decodeRows().stream()
-        .map(row -> Stream.of(row).map(value -> DataRows.getLong(value, 0)).toList())
-        .toList();
   }
 
   /** Apart from the keys that are written meanwhile, the page must equal the committed rows. */
@@ -515,7 +488,7 @@ class PageSimulation implements PageSource {
   }
 
   private byte[][] encodeRow(List<Long> row, boolean hasBucketColumn) {
-    var values = new ArrayList<>(row.stream().map(PageSimulation::encodeLong).toList());
+    var values = new ArrayList<>(row.stream().map(PageMessages::encodeLong).toList());
     if (hasBucketColumn) {
       values.add(ByteBuffer.allocate(Integer.BYTES).putInt(bucketByKey.get(row.getLast())).array());
     }
@@ -529,15 +502,5 @@ class PageSimulation implements PageSource {
         0,
         List.of(),
         0);
-  }
-
-  private static Parameters createParameters(long partition, long cursor) {
-    return Parameters.EMPTY
-        .appendValue(Parameters.BINARY_FORMAT, encodeLong(partition))
-        .appendValue(Parameters.BINARY_FORMAT, encodeLong(cursor));
-  }
-
-  private static byte[] encodeLong(long value) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 }

@@ -24,9 +24,14 @@ public final class AdminRequests {
     public static final String METHOD = "controller.remove_shard";
   }
 
-  /** Moves one bucket. */
-  public record MoveBucket(int bucket, String target) {
+  /** Moves one bucket. A pinned one stays pinned, also without {@code pin}. */
+  public record MoveBucket(int bucket, String target, boolean pin) {
     public static final String METHOD = "controller.move_bucket";
+  }
+
+  /** Lets plans move a bucket again. */
+  public record UnpinBucket(int bucket) {
+    public static final String METHOD = "controller.unpin_bucket";
   }
 
   /** Evens out the shards. A null criterion means the load, or the count while there is none. */
@@ -49,6 +54,11 @@ public final class AdminRequests {
   /** Limits each attempt's copy rate; 0 removes the limit. */
   public record ThrottleMoves(int maxRowsPerSecond) {
     public static final String METHOD = "controller.throttle_moves";
+  }
+
+  /** Stops the placement changes of {@code table}, which is a name with or without its schema. */
+  public record CancelPlacementChange(String table) {
+    public static final String METHOD = "controller.cancel_placement_change";
   }
 
   /** Drops all requested moves, and the removal of every shard that still owns buckets. */

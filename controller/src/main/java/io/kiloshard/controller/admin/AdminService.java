@@ -3,6 +3,7 @@ package io.kiloshard.controller.admin;
 import io.kiloshard.controller.admin.AdminRequests.AddShards;
 import io.kiloshard.controller.admin.AdminRequests.AddStandby;
 import io.kiloshard.controller.admin.AdminRequests.CancelAllMoves;
+import io.kiloshard.controller.admin.AdminRequests.CancelPlacementChange;
 import io.kiloshard.controller.admin.AdminRequests.MoveBucket;
 import io.kiloshard.controller.admin.AdminRequests.PauseMoves;
 import io.kiloshard.controller.admin.AdminRequests.PlannedMove;
@@ -10,6 +11,7 @@ import io.kiloshard.controller.admin.AdminRequests.Rebalance;
 import io.kiloshard.controller.admin.AdminRequests.RebalancePlan;
 import io.kiloshard.controller.admin.AdminRequests.RemoveShard;
 import io.kiloshard.controller.admin.AdminRequests.ThrottleMoves;
+import io.kiloshard.controller.admin.AdminRequests.UnpinBucket;
 import io.kiloshard.controller.placement.ClusterLoad;
 import io.kiloshard.controller.placement.LoadMonitor;
 import io.kiloshard.controller.placement.PlacementPlanner;
@@ -18,6 +20,7 @@ import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.placement.PlacementJob;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
@@ -47,6 +50,7 @@ public final class AdminService {
         .registerMethod(AddStandby.METHOD, AddStandby.class, this::addStandby)
         .registerMethod(RemoveShard.METHOD, RemoveShard.class, this::removeShard)
         .registerMethod(MoveBucket.METHOD, MoveBucket.class, this::moveBucket)
+        .registerMethod(UnpinBucket.METHOD, UnpinBucket.class, this::unpinBucket)
         .registerMethod(Rebalance.METHOD, Rebalance.class, this::rebalanceBuckets)
         .registerMethod(
             PauseMoves.METHOD,
@@ -56,6 +60,8 @@ public final class AdminService {
             ThrottleMoves.METHOD,
             ThrottleMoves.class,
             request -> updatePlan(plan -> plan.withMaxRowsPerSecond(request.maxRowsPerSecond())))
+        .registerMethod(
+            CancelPlacementChange.METHOD, CancelPlacementChange.class, this::cancelPlacementChange)
         .registerMethod(CancelAllMoves.METHOD, CancelAllMoves.class, _ -> cancelMoves());
   }
 
@@ -93,14 +99,24 @@ public final class AdminService {
   }
 
   private Empty removeShard(RemoveShard request) {
+    MovePlan plan = state.readPlan();
     state.readFoundedTable();
     state.updateTable(
         table -> {
-          RoutingTable changed =
-              table.withShard(getShard(table, request.name()).withState(ShardInfo.State.DRAINING));
+          ShardInfo shard = getShard(table, request.name());
+          RoutingTable changed = table.withShard(shard.withState(ShardInfo.State.DRAINING));
           checkRequest(
               !ClusterState.listShards(changed, ShardInfo.State.ACTIVE).isEmpty(),
               request.name() + " is the last active shard");
+          List<Integer> pinnedBuckets = plan.listPinnedBuckets(table, shard.id());
+          checkRequest(
+              pinnedBuckets.isEmpty(),
+              "%s has the pinned buckets %s; run 'bucket move' or 'bucket unpin' for them first"
+                  .formatted(request.name(), pinnedBuckets));
+          checkRequest(
+              table.getBuckets(shard.id()).isEmpty()
+                  || !plan.listBalancedShardIds(changed).isEmpty(),
+              "all other active shards have only pinned buckets; run 'shard add' or 'bucket unpin' first");
           return changed;
         });
     return new Empty();
@@ -108,14 +124,26 @@ public final class AdminService {
 
   private Empty moveBucket(MoveBucket request) {
     int bucket = request.bucket();
-    checkRequest(
-        bucket >= 0 && bucket < Buckets.COUNT,
-        "bucket " + bucket + " is outside 0.." + (Buckets.COUNT - 1));
+    checkBucket(bucket);
     ShardInfo target = getShard(state.readFoundedTable(), request.target());
     checkRequest(
         target.state() == ShardInfo.State.ACTIVE,
         "shard " + target.name() + " is in state " + target.state());
-    return updatePlan(plan -> plan.withMoves(Map.of(bucket, target.id())));
+    return updatePlan(
+        plan ->
+            (request.pin() ? plan.withPin(bucket, /* isPinned= */ true) : plan)
+                .withMoves(Map.of(bucket, target.id())));
+  }
+
+  private Empty unpinBucket(UnpinBucket request) {
+    checkBucket(request.bucket());
+    return updatePlan(plan -> plan.withPin(request.bucket(), /* isPinned= */ false));
+  }
+
+  private static void checkBucket(int bucket) {
+    checkRequest(
+        bucket >= 0 && bucket < Buckets.COUNT,
+        "bucket " + bucket + " is outside 0.." + (Buckets.COUNT - 1));
   }
 
   private RebalancePlan rebalanceBuckets(Rebalance request) {
@@ -127,10 +155,14 @@ public final class AdminService {
     if (!request.dryRun()) {
       boolean isCreating = !ClusterState.listShards(table, ShardInfo.State.CREATING).isEmpty();
       updatePlan(
-          current ->
-              current
-                  .withMoves(placement.targetsByBucket())
-                  .withRebalanceRequested(isCreating || current.rebalanceRequested()));
+          current -> {
+            checkRequest(
+                current.pinnedBuckets().equals(plan.pinnedBuckets()),
+                "the pinned buckets changed during the planning; repeat the command");
+            return current
+                .withMoves(placement.targetsByBucket())
+                .withRebalanceRequested(isCreating || current.rebalanceRequested());
+          });
     }
     Map<Integer, Double> loads = load.computeRelativeLoads(table);
     List<PlannedMove> moves =
@@ -146,6 +178,26 @@ public final class AdminService {
                         table.findShard(move.getValue()).orElseThrow().name()))
             .toList();
     return new RebalancePlan(moves, placement.criterion(), placement.isDiskLimited());
+  }
+
+  private Empty cancelPlacementChange(CancelPlacementChange request) {
+    List<PlacementJob> jobs =
+        state.readPlacementJobs().listUnfinished().stream()
+            .filter(
+                job ->
+                    List.of(job.table().name(), job.table().toString()).contains(request.table()))
+            .toList();
+    checkRequest(!jobs.isEmpty(), "table " + request.table() + " has no placement change");
+    checkRequest(
+        jobs.stream().map(PlacementJob::table).distinct().count() == 1,
+        "several schemas have a placement change of " + request.table());
+    var error =
+        new SqlException(
+            SqlState.QUERY_CANCELED, "the placement change was cancelled by an administrator");
+    for (PlacementJob job : jobs) {
+      state.updatePlacementJobs(stored -> stored.changeJob(job.id(), old -> old.withError(error)));
+    }
+    return new Empty();
   }
 
   private Empty cancelMoves() {

@@ -119,6 +119,7 @@ public final class MoveScheduler {
         "shard-draining",
         hasBucketsToDrain(table, plan)
             ? "no active shard has the disk space for all buckets"
+                + (plan.pinnedBuckets().isEmpty() ? "" : ", or pinned buckets prevent their moves")
             : null);
     return plan;
   }
@@ -140,7 +141,7 @@ public final class MoveScheduler {
         new LinkedHashMap<>(
             round.selectAttempts(
                 maxPairsPerShard,
-                takeStartPermits(table),
+                state.getCachedPlacementJobs().delaysMoves() ? 0 : takeStartPermits(table),
                 loadMonitor.getLoad().computeRelativeLoads(table)));
     // Each request carries the routing table, and a running attempt only needs it for a new rate.
     attempts
