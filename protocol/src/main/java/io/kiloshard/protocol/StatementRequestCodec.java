@@ -140,7 +140,8 @@ final class StatementRequestCodec {
         Requests.ReadScope.newBuilder()
             .setCutId(scope.cutId())
             .setIsLastStep(scope.isLastStep())
-            .setTimestamp(scope.timestamp());
+            .setTimestamp(scope.timestamp())
+            .setPrefersStandby(scope.prefersStandby());
     encodeTableSet(scope.tables(), builder::setTables);
     encodeTableSet(scope.earlierTables(), builder::setEarlierTables);
     ValueCodec.encodeBucketSubset(scope.buckets(), builder::setBuckets);
@@ -156,7 +157,8 @@ final class StatementRequestCodec {
         scope.getIsLastStep(),
         ValueCodec.decodeBucketSubset(scope.hasBuckets(), scope.getBuckets()),
         scope.hasPartitionHash() ? scope.getPartitionHash() : null,
-        scope.getTimestamp());
+        scope.getTimestamp(),
+        scope.getPrefersStandby());
   }
 
   private static Requests.StartTimes encodeStartTimes(StartTimes times) {

@@ -113,6 +113,12 @@ public sealed class PendingRequest permits PendingStatement {
     isRunning = false;
   }
 
+  /** As {@link #endExecution}, for a request that queues again with a new timeout. */
+  public final void restartQueueing() {
+    endExecution();
+    queueStartNanos = Environment.getNanos();
+  }
+
   public final void completeWithReply(ShardReply reply) {
     if (finished) {
       return;

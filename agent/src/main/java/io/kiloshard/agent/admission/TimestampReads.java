@@ -8,6 +8,8 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots.Snapshot;
 import io.kiloshard.agent.snapshot.RetainedSnapshots;
+import io.kiloshard.agent.snapshot.StandbySnapshot;
+import io.kiloshard.agent.standby.Standbys;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.SqlException;
@@ -22,6 +24,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -42,10 +45,11 @@ public final class TimestampReads {
   /** Rows with a commit this recent would probably get another before a batch has read them. */
   private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** How an attempt has ended. The first two are successes, and the third is repeated. */
+  /** How an attempt has ended. The first three are successes, and the fourth is repeated. */
   private enum Outcome {
     CURRENT_STATE,
     SNAPSHOT,
+    STANDBY,
     OUTDATED,
     UNSUPPORTED,
     BELOW_HORIZON,
@@ -60,10 +64,15 @@ public final class TimestampReads {
   private final PartitionActivity partitions;
   private final ConstructedSnapshots snapshots;
   private final RetainedSnapshots retainedSnapshots;
+  private final Standbys standbys;
   private final Map<Outcome, Counter> counters = new EnumMap<>(Outcome.class);
 
   public TimestampReads(
-      ShardResources shard, ConstructedSnapshots snapshots, RetainedSnapshots retainedSnapshots) {
+      ShardResources shard,
+      ConstructedSnapshots snapshots,
+      RetainedSnapshots retainedSnapshots,
+      Standbys standbys) {
+    this.standbys = standbys;
     this.shard = shard;
     this.snapshots = snapshots;
     this.retainedSnapshots = retainedSnapshots;
@@ -129,6 +138,8 @@ public final class TimestampReads {
     private final long arrivalTime;
     private final boolean mayReadCurrentState;
     private @Nullable Import snapshot;
+    private @Nullable StandbySnapshot standbySnapshot;
+    private boolean mayUseStandby;
     private @Nullable PartitionRead uncheckedRead;
     private boolean isSnapshotKept;
     private boolean isAdmitted;
@@ -142,6 +153,11 @@ public final class TimestampReads {
 
     @Nullable String getSnapshotName() {
       return snapshot == null ? null : snapshot.name();
+    }
+
+    /** Returns null unless the read should run on a standby first. */
+    public @Nullable StandbySnapshot getStandbySnapshot() {
+      return standbySnapshot;
     }
 
     /** Makes the caller release the snapshot, which a portal uses after the first reply. */
@@ -162,6 +178,17 @@ public final class TimestampReads {
         return;
       }
       snapshots.recordRead();
+      if (mayReadCurrentState
+          && Objects.requireNonNull(statement.request.readScope()).prefersStandby()) {
+        if (standbys.isDraining()) {
+          statement.completeWithReply(new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE));
+          return;
+        }
+        mayUseStandby = snapshots.recordStandbyRead();
+        if (!mayUseStandby) {
+          standbys.recordFallback(Standbys.Fallback.UNAVAILABLE, null);
+        }
+      }
       // Observing a future timestamp would lengthen the reply waits of writes.
       long delayNanos = agentClock.computeAdmissionDelayNanos(timestamp);
       if (delayNanos == 0) {
@@ -192,7 +219,9 @@ public final class TimestampReads {
                   .thenCompose(
                       unresolved ->
                           unresolved.isEmpty()
-                              ? chooseSnapshot(statement)
+                              ? mayUseStandby
+                                  ? chooseStandbySnapshot(statement)
+                                  : chooseSnapshot(statement)
                               : refuseStatement(statement, Outcome.UNRESOLVED));
       if (!ready.isDone()) {
         var timeout =
@@ -215,6 +244,45 @@ public final class TimestampReads {
           });
     }
 
+    private CompletableFuture<Void> chooseStandbySnapshot(PendingStatement statement) {
+      if (!snapshots.hasStandbyHistory(timestamp)) {
+        // If the first holder has just begun, the proxy's next timestamp will follow it.
+        return snapshots
+            .awaitStandbyHolder()
+            .thenCompose(
+                _ -> {
+                  if (snapshots.hasStandbyHistory(clock.getLastTimestamp())) {
+                    return snapshots.hasStandbyHistory(timestamp)
+                        ? chooseStandbySnapshot(statement)
+                        : refuseStatement(statement, Outcome.NO_SNAPSHOT);
+                  }
+                  standbys.recordFallback(Standbys.Fallback.UNAVAILABLE, null);
+                  return chooseSnapshot(statement);
+                });
+      }
+      return snapshots
+          .constructSnapshot(timestamp, statement.getFootprint(), CompletableFuture.allOf())
+          .thenCompose(
+              constructed ->
+                  constructed.isPresent()
+                          && tryAdoptStandbyCopy(
+                              statement, constructed.get(), constructed.get()::release)
+                      ? CompletableFuture.allOf()
+                      : adoptConstructed(statement, constructed));
+    }
+
+    /** The primary's file is written only for a fallback. */
+    private boolean tryAdoptStandbyCopy(
+        PendingStatement statement, Snapshot source, Runnable release) {
+      standbySnapshot = source.getStandbyCopy();
+      if (standbySnapshot == null) {
+        standbys.recordFallback(Standbys.Fallback.NO_SNAPSHOT, null);
+        return false;
+      }
+      adoptSnapshot(statement, Optional.of(source.getName()), release);
+      return true;
+    }
+
     private CompletableFuture<Void> chooseSnapshot(PendingStatement statement) {
       Footprint rows = statement.getFootprint();
       boolean prefersCurrentState =
@@ -229,15 +297,18 @@ public final class TimestampReads {
       }
       return snapshots
           .constructSnapshot(timestamp, rows, CompletableFuture.allOf())
-          .thenCompose(
-              constructed ->
-                  ConstructedSnapshots.writeFile(constructed)
-                      .thenAccept(
-                          written ->
-                              adoptSnapshot(
-                                  statement,
-                                  written.map(Snapshot::getName),
-                                  () -> constructed.ifPresent(Snapshot::release))));
+          .thenCompose(constructed -> adoptConstructed(statement, constructed));
+    }
+
+    private CompletableFuture<Void> adoptConstructed(
+        PendingStatement statement, Optional<Snapshot> constructed) {
+      return ConstructedSnapshots.writeFile(constructed)
+          .thenAccept(
+              written ->
+                  adoptSnapshot(
+                      statement,
+                      written.map(Snapshot::getName),
+                      () -> constructed.ifPresent(Snapshot::release)));
     }
 
     private boolean isQuietPartition(PendingStatement statement) {
@@ -277,6 +348,12 @@ public final class TimestampReads {
 
     private CompletableFuture<Void> importRetained(
         PendingStatement statement, RetainedSnapshots.Lease retained) {
+      Snapshot source = retained.findSnapshot();
+      if (mayUseStandby
+          && source != null
+          && tryAdoptStandbyCopy(statement, source, retained::release)) {
+        return CompletableFuture.allOf();
+      }
       return retained
           .findName(statement.getFootprint())
           .thenAccept(name -> adoptSnapshot(statement, name, retained::release));
@@ -306,7 +383,8 @@ public final class TimestampReads {
           && deferToPartitionCheck(statement)) {
         outcome = Outcome.CURRENT_STATE;
       } else {
-        countOutcome(outcome);
+        boolean isFromStandby = reply instanceof Completed completed && completed.isFromStandby();
+        countOutcome(outcome == Outcome.SNAPSHOT && isFromStandby ? Outcome.STANDBY : outcome);
       }
       // A transaction that has run a query can import no snapshot.
       isOutdated = outcome == Outcome.OUTDATED && statement.request.transaction() == null;

@@ -14,39 +14,76 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the backends of one shard runtime, and closes the runtime when one is lost. */
 public final class BackendConnector {
   private final ShardRuntime runtime;
   private final SocketAddress address;
+  private final Consumer<String> lossListener;
+  private final Function<Backend, CompletableFuture<Backend>> check;
   private final @Nullable SslContext tls;
   private final Map<String, ClientConnector> connectorsByUser = new HashMap<>();
 
-  /** Resolves the server's address, which may block. */
+  /** Resolves the primary's address, which may block. */
   public BackendConnector(ShardRuntime runtime) {
+    this(
+        runtime,
+        selectAddress(runtime.getInfo().getPrimaryNode()),
+        runtime::restart,
+        backend -> checkEpoch(runtime, backend));
+  }
+
+  /**
+   * The same for {@code node}, whose backends must pass {@code check}. The loss of one calls only
+   * {@code lossListener}.
+   */
+  public static BackendConnector ofStandby(
+      ShardRuntime runtime,
+      ShardNode node,
+      Consumer<String> lossListener,
+      Function<Backend, CompletableFuture<Backend>> check) {
+    // The path of another host's socket can name a different server here.
+    boolean isLocal =
+        node.address().host().equals(runtime.getInfo().getPrimaryNode().address().host());
+    return new BackendConnector(
+        runtime,
+        isLocal ? selectAddress(node) : node.address().toSocketAddress(),
+        lossListener,
+        check);
+  }
+
+  private BackendConnector(
+      ShardRuntime runtime,
+      SocketAddress address,
+      Consumer<String> lossListener,
+      Function<Backend, CompletableFuture<Backend>> check) {
     this.runtime = runtime;
-    address = selectAddress(runtime.getInfo().getPrimaryNode());
+    this.address = address;
+    this.lossListener = lossListener;
+    this.check = check;
     tls = runtime.getAgent().getConfig().tls().createInternalClientContext();
   }
 
-  /** Logs in as {@code user} and checks the agent epoch. Called on the event loop. */
+  /** Logs in as {@code user} and checks the server. Called on the event loop. */
   public CompletableFuture<Backend> connect(String user) {
     ClientConnector connector = connectorsByUser.computeIfAbsent(user, this::createConnector);
     return connector
         .connect(runtime.getEventLoop())
         .thenCompose(
             session ->
-                checkEpoch(
+                check.apply(
                     new Backend(
                         session.channel(),
                         session.pid(),
                         user,
                         () -> connector.sendCancel(session),
-                        runtime::restart)));
+                        lossListener)));
   }
 
-  private CompletableFuture<Backend> checkEpoch(Backend backend) {
+  private static CompletableFuture<Backend> checkEpoch(ShardRuntime runtime, Backend backend) {
     Command check =
         Command.ofUnprepared("SELECT kiloshard.is_current_epoch(" + runtime.getEpoch() + ")");
     return backend

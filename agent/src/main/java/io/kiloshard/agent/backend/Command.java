@@ -157,6 +157,13 @@ public final class Command {
     return value == null ? null : new String(value, StandardCharsets.UTF_8);
   }
 
+  /** Returns the first row as text. It must have no NULL. */
+  public List<String> getFirstRow() {
+    return Arrays.stream(getRows().decodeRows().getFirst())
+        .map(value -> new String(value, StandardCharsets.UTF_8))
+        .toList();
+  }
+
   public String getCommandTag() {
     return commandTag;
   }

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 public final class TimestampHistory {
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_COMMIT_COUNT = 20_000;
+  private static final long LONG_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * One PostgreSQL transaction.
@@ -43,6 +44,7 @@ public final class TimestampHistory {
   private final long[] activationTimestampsByBucket = new long[Buckets.COUNT];
   private BucketSet ownedBuckets = BucketSet.EMPTY;
   private long lastMoveTimestamp;
+  private long longCommitEndTimestamp;
   private Consumer<WriteSet> commitListener = _ -> {};
 
   TimestampHistory(ShardClock clock) {
@@ -114,6 +116,9 @@ public final class TimestampHistory {
     }
     return () -> {
       unfinishedCommits.remove(commit);
+      if (clock.getLastTimestamp() - commit.maxTimestamp >= LONG_COMMIT_NANOS) {
+        longCommitEndTimestamp = clock.getLastTimestamp();
+      }
       commit.end.complete(null);
       commitListener.accept(writes);
     };
@@ -162,6 +167,26 @@ public final class TimestampHistory {
                         .mapToLong(commit -> commit.writes.getXid())
                         .filter(xid -> xid != 0)
                         .toArray()));
+  }
+
+  /**
+   * Returns transaction IDs of commits up to {@code timestamp} on {@code rows}, among them all that
+   * were still in progress at that timestamp. Returns nothing if a commit around it has been long.
+   */
+  public Optional<List<Long>> listRecentXidsUpTo(long timestamp, Footprint rows) {
+    long startTimestamp = timestamp - LONG_COMMIT_NANOS;
+    if (timestamp <= longCommitEndTimestamp
+        || startTimestamp < forgottenTimestamp
+        || unfinishedCommits.stream().anyMatch(commit -> commit.maxTimestamp <= startTimestamp)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        commits.reversed().stream()
+            .takeWhile(commit -> commit.maxTimestamp > startTimestamp)
+            .filter(commit -> commit.timestamp <= timestamp && commit.writes.mayChange(rows))
+            .map(commit -> commit.writes.getXid())
+            .filter(xid -> xid != 0)
+            .toList());
   }
 
   boolean mayHaveChangeBetween(long lowTimestamp, long highTimestamp) {

@@ -6,9 +6,11 @@ import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
 import io.netty.channel.EventLoop;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -79,6 +81,13 @@ public class ShardRuntime {
   /** Returns the shard as the routing table described it at activation. */
   public ShardInfo getInfo() {
     return info;
+  }
+
+  /** Returns the shard's other nodes in the agent's newest routing table. */
+  public List<ShardNode> listStandbys() {
+    return agent.getRoutingTable().findShard(info.id()).orElse(info).nodes().stream()
+        .filter(node -> !node.name().equals(info.primary()))
+        .toList();
   }
 
   /** Returns the lease, which only the event loop may use. */

@@ -7,6 +7,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.agent.snapshot.HistoryLeases;
 import io.kiloshard.agent.snapshot.RetainedSnapshots;
+import io.kiloshard.agent.standby.Standbys;
 import io.kiloshard.agent.waits.WaitReason;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -26,20 +27,22 @@ final class SnapshotRequests {
   private final ShardResources shard;
   private final ShardIsolation isolation;
   private final HistoryLeases leases;
+  private final Standbys standbys;
   private final RetainedSnapshots retained;
 
   SnapshotRequests(ShardResources shard) {
     this.shard = shard;
     isolation = shard.isolation();
     ShardRuntime runtime = shard.runtime();
-    var constructed = new ConstructedSnapshots(runtime, shard.pool(), isolation);
+    standbys = new Standbys(runtime, shard.pool(), shard.metrics());
+    var constructed = new ConstructedSnapshots(runtime, shard.pool(), isolation, standbys);
     runtime.putService(ConstructedSnapshots.class, constructed);
     runtime.startThread("snapshot-self-test", constructed::runSelfTest);
     shard.metrics().addGauge("constructs.snapshots", () -> constructed.isAvailable() ? 1 : 0);
     leases = new HistoryLeases(runtime, constructed);
     retained = new RetainedSnapshots(runtime, isolation, constructed, shard.metrics());
     runtime.putService(RetainedSnapshots.class, retained);
-    timestampReads = new TimestampReads(shard, constructed, retained);
+    timestampReads = new TimestampReads(shard, constructed, retained, standbys);
   }
 
   void handleRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
@@ -64,6 +67,7 @@ final class SnapshotRequests {
   void setDraining(boolean isDraining) {
     isolation.setRefusesTransactionCuts(isDraining);
     leases.setDraining(isDraining);
+    standbys.setDraining(isDraining);
   }
 
   /** Whether a transaction may lose its snapshot if the server stops. */

@@ -7,6 +7,8 @@ import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
+import io.kiloshard.agent.standby.StandbySession;
+import io.kiloshard.agent.standby.Standbys;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.concurrent.Environment;
@@ -54,6 +56,7 @@ public final class ConstructedSnapshots {
     private final int fileIndex = usedFileIndexes.nextClearBit(0);
     private String writeSql = "";
     private @Nullable CompletableFuture<Boolean> isWritten;
+    private @Nullable StandbySnapshot standbyCopy;
     private boolean isReleased;
 
     private Snapshot(SnapshotHolder holder) {
@@ -66,11 +69,18 @@ public final class ConstructedSnapshots {
       return SnapshotFile.formatName(fileIndex);
     }
 
+    /** Returns null unless a standby had a holder at the snapshot's timestamp, and still has it. */
+    public @Nullable StandbySnapshot getStandbyCopy() {
+      return standbyCopy != null && standbyCopy.isUsable() ? standbyCopy : null;
+    }
+
     /** Must follow the end of the snapshot's readers. */
     public void release() {
       isReleased = true;
       // Another holder may get the index, and its write must not be overtaken.
-      Objects.requireNonNullElse(isWritten, CompletableFuture.completedFuture(false))
+      CompletableFuture.allOf(
+              Objects.requireNonNullElse(isWritten, CompletableFuture.completedFuture(false)),
+              standbyCopy == null ? CompletableFuture.allOf() : standbyCopy.awaitWrite())
           .thenRun(
               () -> {
                 usedFileIndexes.clear(fileIndex);
@@ -94,6 +104,7 @@ public final class ConstructedSnapshots {
   private final BackendPool pool;
   private final ShardIsolation isolation;
   private final AgentClock agentClock;
+  private final Standbys standbys;
 
   /** Those that take new reads, oldest first. */
   private final List<SnapshotHolder> holders = new ArrayList<>();
@@ -115,9 +126,12 @@ public final class ConstructedSnapshots {
 
   private boolean isRotating;
   private long lastReadNanos;
+  private long lastStandbyReadNanos = Environment.getNanos() - IDLE_TIMEOUT_NANOS;
   private long commitCount;
 
-  public ConstructedSnapshots(ShardRuntime runtime, BackendPool pool, ShardIsolation isolation) {
+  public ConstructedSnapshots(
+      ShardRuntime runtime, BackendPool pool, ShardIsolation isolation, Standbys standbys) {
+    this.standbys = standbys;
     this.runtime = runtime;
     this.pool = pool;
     this.isolation = isolation;
@@ -158,6 +172,39 @@ public final class ConstructedSnapshots {
       isRotating = true;
       rotateHolders();
     }
+  }
+
+  /**
+   * Must follow {@link #recordRead} for a read that prefers a standby. Returns false if no standby
+   * can serve it.
+   */
+  public boolean recordStandbyRead() {
+    lastStandbyReadNanos = Environment.getNanos();
+    return openStandbyHolders();
+  }
+
+  /** Whether a holder on the standby has begun by {@code timestamp}. */
+  public boolean hasStandbyHistory(long timestamp) {
+    return holders.stream().anyMatch(holder -> holder.getStartTimestamp(true) <= timestamp);
+  }
+
+  /** Completes when the oldest holder on the standby has begun, or has failed to. */
+  public CompletableFuture<?> awaitStandbyHolder() {
+    StandbyHolder oldest = holders.isEmpty() ? null : holders.getFirst().standbyHolder;
+    return oldest == null ? CompletableFuture.allOf() : oldest.export.handle((file, _) -> file);
+  }
+
+  private boolean hasStandbyReads() {
+    return Environment.getNanos() - lastStandbyReadNanos < IDLE_TIMEOUT_NANOS;
+  }
+
+  private boolean openStandbyHolders() {
+    StandbySession session =
+        hasStandbyReads() && !holders.isEmpty() ? standbys.findSession() : null;
+    if (session != null) {
+      holders.forEach(holder -> holder.openOnStandby(session, isolation.getClock()));
+    }
+    return session != null;
   }
 
   /** Returns the failed self-tests of the shards that {@code agent} serves. Thread-safe. */
@@ -211,9 +258,10 @@ public final class ConstructedSnapshots {
     if (holders.isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
+    boolean isForStandby = hasStandbyHistory(timestamp);
     SnapshotHolder holder =
         holders.reversed().stream()
-            .filter(candidate -> candidate.startTimestamp <= timestamp)
+            .filter(candidate -> candidate.getStartTimestamp(isForStandby) <= timestamp)
             .findFirst()
             .orElse(holders.getFirst());
     var snapshot = new Snapshot(holder);
@@ -227,10 +275,14 @@ public final class ConstructedSnapshots {
                     .thenApply(
                         hiddenXids ->
                             hiddenXids.flatMap(
-                                xids ->
-                                    holder
-                                        .getFile()
-                                        .formatWrite(snapshot.fileIndex, base, xids, maxXidCount))))
+                                xids -> {
+                                  if (isForStandby) {
+                                    addStandbyCopy(snapshot, timestamp, rows, base, xids);
+                                  }
+                                  return holder
+                                      .getFile()
+                                      .formatWrite(snapshot.fileIndex, base, xids, maxXidCount);
+                                })))
         .handle(
             (writeSql, failure) -> {
               if (checkHolder(holder, failure) && writeSql.isPresent()) {
@@ -240,6 +292,20 @@ public final class ConstructedSnapshots {
               snapshot.release();
               return Optional.empty();
             });
+  }
+
+  private void addStandbyCopy(
+      Snapshot snapshot, long timestamp, Footprint rows, List<String> base, long[] hiddenXids) {
+    StandbyHolder standby = Objects.requireNonNull(snapshot.holder.standbyHolder);
+    isolation
+        .getTimestampHistory()
+        .listRecentXidsUpTo(timestamp, rows)
+        .map(shownXids -> SnapshotFile.describeSnapshot(base, hiddenXids, shownXids))
+        .ifPresent(
+            source ->
+                snapshot.standbyCopy =
+                    new StandbySnapshot(
+                        standbys, standby, source, snapshot.getName(), snapshot::writeFile));
   }
 
   /** Writes the file of {@code snapshot} once. The result is empty if that has failed. */
@@ -267,7 +333,7 @@ public final class ConstructedSnapshots {
     }
     if (historyLength.isLeased()) {
       saveBaseIfDue();
-    } else if (historyLength.recordCommit(writes) && !isIdle()) {
+    } else if (!hasStandbyReads() && historyLength.recordCommit(writes) && !isIdle()) {
       replaceOldestHolder();
     }
   }
@@ -315,6 +381,7 @@ public final class ConstructedSnapshots {
     if (holders.size() < CURRENT_HOLDER_COUNT && countHolders() < maxHolderCount) {
       holders.add(new SnapshotHolder(pool, isolation.getClock(), Objects.requireNonNull(layout)));
       historyLength.recordNewHolder();
+      openStandbyHolders();
     }
   }
 

@@ -252,6 +252,15 @@ public final class RetainedSnapshots {
                       .map(Snapshot::getName));
     }
 
+    /** Returns null unless the snapshot is complete, and can serve all rows. */
+    public @Nullable Snapshot findSnapshot() {
+      return entry
+          .snapshot
+          .getNow(Optional.empty())
+          .filter(_ -> entry.unresolvedWrites.isEmpty())
+          .orElse(null);
+    }
+
     @Override
     public CompletableFuture<String> exportSnapshot() {
       return entry.writeFile().thenApply(snapshot -> snapshot.orElseThrow().getName());

@@ -12,10 +12,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The only code that writes files for {@code SET TRANSACTION SNAPSHOT}. <b>A wrong file destroys
- * committed rows:</b> a reader that takes a running transaction for finished marks its rows as
- * aborted. So a file is always a real snapshot of the same backend, the <em>base</em>, which can
- * only be made to hide more. See journal/constructed-snapshots.md.
+ * The only code that writes a primary's files for {@code SET TRANSACTION SNAPSHOT}. <b>A wrong file
+ * destroys committed rows:</b> a reader that takes a running transaction for finished marks its
+ * rows as aborted. So a file is always a real snapshot of the same backend, the <em>base</em>,
+ * which can only be made to hide more. See journal/constructed-snapshots.md.
  *
  * <p>An instance belongs to one <em>holder</em>: an open READ COMMITTED transaction without a
  * transaction ID, whose first snapshot keeps the old row versions.
@@ -32,8 +32,11 @@ final class SnapshotFile {
   static final String BASE_SQL =
       """
       SELECT pg_catalog.pg_current_snapshot(), pg_catalog.pg_backend_pid(),
-             pg_catalog.pg_current_xact_id_if_assigned() IS NULL
+             pg_catalog.pg_current_xact_id_if_assigned() IS NULL,
+             pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_flush_lsn(), '0/0')
       """;
+
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
 
   /** {@code iso:1} is READ COMMITTED. */
   private static final Pattern HEADER =
@@ -57,8 +60,14 @@ final class SnapshotFile {
   /** The result of {@code pg_current_snapshot}, whose 64-bit IDs do not wrap around. */
   private record RealSnapshot(long xmin, long xmax, List<Long> runningXids) {
     static RealSnapshot parse(String text) {
-      List<Long> numbers = Arrays.stream(text.split("[:,]")).map(Long::valueOf).toList();
+      List<Long> numbers = parseNumbers(text);
       return new RealSnapshot(numbers.get(0), numbers.get(1), numbers.subList(2, numbers.size()));
+    }
+
+    NavigableSet<Long> addHidden(long[] hiddenXids) {
+      NavigableSet<Long> xids = new TreeSet<>(runningXids);
+      Arrays.stream(hiddenXids).filter(xid -> xid < xmax).forEach(xids::add);
+      return xids;
     }
 
     boolean isFinished(long xid) {
@@ -108,8 +117,7 @@ final class SnapshotFile {
       return Optional.empty();
     }
     RealSnapshot base = RealSnapshot.parse(baseRow.get(0));
-    NavigableSet<Long> xids = new TreeSet<>(base.runningXids);
-    Arrays.stream(hiddenXids).filter(xid -> xid < base.xmax).forEach(xids::add);
+    NavigableSet<Long> xids = base.addHidden(hiddenXids);
     if (xids.size() > maxXidCount) {
       return Optional.empty();
     }
@@ -119,14 +127,33 @@ final class SnapshotFile {
     lines.add("xcnt:" + xids.size());
     xids.forEach(xid -> lines.add("xip:" + formatXid(xid)));
     lines.add(layout.trailer);
-    return Optional.of(
-        "COPY (SELECT pg_catalog.string_to_table(%s, ',')) TO %s"
-            .formatted(
-                SqlText.quoteLiteral(String.join(",", lines).replace('\n', ',')),
-                SqlText.quoteLiteral(dataDirectory + "/pg_snapshots/" + formatName(fileIndex))));
+    return Optional.of(formatCopy(lines, dataDirectory, formatName(fileIndex)));
   }
 
-  private static String formatXid(long xid) {
+  long getXmin() {
+    return firstSnapshot.xmin;
+  }
+
+  /** Describes the snapshot that {@link #formatWrite} writes for the same arguments. */
+  static StandbyHolder.Source describeSnapshot(
+      List<String> baseRow, long[] hiddenXids, List<Long> shownXids) {
+    RealSnapshot base = RealSnapshot.parse(baseRow.get(0));
+    return new StandbyHolder.Source(
+        base.xmax, base.addHidden(hiddenXids), shownXids, Long.parseLong(baseRow.get(3)));
+  }
+
+  static List<Long> parseNumbers(String text) {
+    return NUMBER.matcher(text).results().map(number -> Long.valueOf(number.group())).toList();
+  }
+
+  static String formatCopy(List<String> lines, String dataDirectory, String name) {
+    return "COPY (SELECT pg_catalog.string_to_table(%s, ',')) TO %s"
+        .formatted(
+            SqlText.quoteLiteral(String.join(",", lines).replace('\n', ',')),
+            SqlText.quoteLiteral(dataDirectory + "/pg_snapshots/" + name));
+  }
+
+  static String formatXid(long xid) {
     return Integer.toUnsignedString((int) xid);
   }
 }

@@ -5,12 +5,11 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.isolation.ShardClock;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
+import io.kiloshard.agent.standby.StandbySession;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.ShardStatement;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +47,9 @@ final class SnapshotHolder {
   private final Deque<SavedBase> savedBases = new ArrayDeque<>();
   private CompletableFuture<?> lastExchange;
 
+  /** Null unless a read on a standby has been recent. */
+  @Nullable StandbyHolder standbyHolder;
+
   SnapshotHolder(BackendPool pool, ShardClock clock, Layout layout) {
     this.pool = pool;
     backend = pool.acquireBackend(BackendPool.Purpose.SHARED, BackendPool.SUPERUSER_SETTINGS);
@@ -58,7 +60,7 @@ final class SnapshotHolder {
             .thenApply(
                 _ -> {
                   startTimestamp = clock.getLastTimestamp();
-                  return new SnapshotFile(layout, decodeRow(export));
+                  return new SnapshotFile(layout, export.getFirstRow());
                 });
     lastExchange = file;
   }
@@ -106,10 +108,28 @@ final class SnapshotHolder {
 
   private CompletableFuture<List<String>> takeBase() {
     var base = new Command(SELECT_BASE);
-    return runCommand(base).thenApply(_ -> decodeRow(base));
+    return runCommand(base).thenApply(_ -> base.getFirstRow());
+  }
+
+  /** Opens {@link #standbyHolder} in {@code session}, unless that has happened. */
+  void openOnStandby(StandbySession session, ShardClock clock) {
+    if (standbyHolder == null || standbyHolder.hasFailed()) {
+      standbyHolder = new StandbyHolder(session, clock, file.thenApply(SnapshotFile::getXmin));
+    }
+  }
+
+  /** Returns {@link #startTimestamp}, or that of the standby's holder. */
+  long getStartTimestamp(boolean isForStandby) {
+    if (!isForStandby) {
+      return startTimestamp;
+    }
+    return standbyHolder == null ? Long.MAX_VALUE : standbyHolder.startTimestamp;
   }
 
   void close() {
+    if (standbyHolder != null) {
+      standbyHolder.close();
+    }
     lastExchange.whenComplete(
         (_, _) ->
             backend.thenAccept(
@@ -134,11 +154,5 @@ final class SnapshotHolder {
     List<Command> commands = List.copyOf(queue);
     queue.clear();
     return backend.join().runCommands(commands);
-  }
-
-  private static List<String> decodeRow(Command command) {
-    return Arrays.stream(command.getRows().decodeRows().getFirst())
-        .map(value -> new String(value, StandardCharsets.UTF_8))
-        .toList();
   }
 }

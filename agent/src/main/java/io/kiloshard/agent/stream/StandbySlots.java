@@ -8,7 +8,6 @@ import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.RestartRequest;
-import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.stream.Lsn;
 import io.kiloshard.metadata.MetadataStore;
@@ -16,7 +15,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -66,7 +64,7 @@ final class StandbySlots implements AutoCloseable {
 
   /** Drops the slots on the standbys that answer. */
   static void dropSlots(ShardRuntime runtime) {
-    for (ShardNode node : listStandbys(runtime)) {
+    for (ShardNode node : runtime.listStandbys()) {
       try (Connection standby = connect(runtime, node)) {
         if (isInRecovery(standby)) {
           DecodingSlot.dropSlots(standby, "");
@@ -83,24 +81,12 @@ final class StandbySlots implements AutoCloseable {
    */
   long recordCheckpoint(long lsn) {
     checkpointLsn = lsn;
-    return listStandbys(runtime).isEmpty() ? lsn : releasedLsn;
+    return runtime.listStandbys().isEmpty() ? lsn : releasedLsn;
   }
 
   @Override
   public void close() {
     thread.interrupt();
-  }
-
-  private static List<ShardNode> listStandbys(ShardRuntime runtime) {
-    ShardInfo shard =
-        runtime
-            .getAgent()
-            .getRoutingTable()
-            .findShard(runtime.getShardId())
-            .orElse(runtime.getInfo());
-    return shard.nodes().stream()
-        .filter(node -> !node.name().equals(runtime.getInfo().primary()))
-        .toList();
   }
 
   private static Connection connect(ShardRuntime runtime, ShardNode node) throws SQLException {
@@ -120,7 +106,7 @@ final class StandbySlots implements AutoCloseable {
     try {
       while (!Thread.currentThread().isInterrupted()) {
         long lsn = checkpointLsn;
-        for (ShardNode node : listStandbys(runtime)) {
+        for (ShardNode node : runtime.listStandbys()) {
           tryMaintainSlot(node, lsn);
         }
         // A slot releases catalog rows only in the advance after the one that has passed them.

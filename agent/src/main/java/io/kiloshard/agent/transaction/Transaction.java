@@ -54,6 +54,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   private final ShardResources shard;
   private final TableDrains tableDrains;
   final PinnedBackend backend;
+  private final QueryTarget target;
   final SessionLockHolder sessionLock;
   final EscrowPart escrow;
 
@@ -93,6 +94,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
     this.origin = origin;
 
     backend = new PinnedBackend(shard);
+    target = new QueryTarget(shard, backend);
     sessionLock = new SessionLockHolder(shard, sharedLocks, backend, id);
     escrow = new EscrowPart(shardEscrow, id, new EscrowBackend(backend));
     isolationCheck = new IsolationCheck(shard.isolation());
@@ -300,10 +302,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
                 fetch.portalId(),
                 () ->
                     escrow
-                        .runFetch(
-                            request,
-                            fetch.portalId(),
-                            () -> backend.fetchRows(request, fetch.portalId(), fetch.rowLimit()))
+                        .runFetch(request, fetch.portalId(), () -> target.fetchRows(request, fetch))
                         .thenAccept(
                             reply -> {
                               if (reply instanceof Completed batch && batch.portalId() == 0) {
@@ -317,7 +316,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
     enqueueRequest(
         request,
         () -> {
-          backend.closePortal(portalId);
+          target.closePortal(portalId);
           fetchAdmission.forgetPortal(portalId);
           escrow.forgetPortal(portalId);
           request.completeWithReply(Completed.ofCommand("", 0));
@@ -410,6 +409,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
   @Override
   protected void releaseResources(boolean isCommitted) {
     contention.releaseRows();
+    target.discardRows();
     escrow.releaseReservations(isCommitted);
     shard.restartOnFailure(sessionLock.releaseSharedLock());
     tableDrains.endTransaction(this);
@@ -519,7 +519,7 @@ public final class Transaction extends TransactionPart implements Admission.Owne
       PendingStatement statement, Command command, BiConsumer<ShardReply, Boolean> handler) {
     shard.restartOnFailure(
         escrow
-            .runStatement(statement, () -> backend.runStatement(statement, command))
+            .runStatement(statement, () -> target.runStatement(statement, command))
             .thenAccept(
                 reply ->
                     shard

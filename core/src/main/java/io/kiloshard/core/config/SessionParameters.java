@@ -6,6 +6,9 @@ import java.util.TreeMap;
 
 /** The PostgreSQL parameters that a backend shared by many clients cannot take from one of them. */
 public final class SessionParameters {
+  /** With "standby", queries run on standbys where they can. */
+  public static final String READ_FROM = "kiloshard.read_from";
+
   public static final String VARIABLE_CONFLICT = "plpgsql.variable_conflict";
 
   /**
@@ -25,7 +28,8 @@ public final class SessionParameters {
           Map.entry("tcp_keepalives_count", "0"),
           Map.entry("tcp_keepalives_idle", "0"),
           Map.entry("tcp_keepalives_interval", "0"),
-          Map.entry("tcp_user_timeout", "0"));
+          Map.entry("tcp_user_timeout", "0"),
+          Map.entry(READ_FROM, "primary"));
 
   /** Any other value would weaken durability, change how SQL is read, or end a shared backend. */
   public static final Map<String, String> FIXED_VALUES =

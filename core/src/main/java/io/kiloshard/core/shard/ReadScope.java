@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param buckets those in which the statement has read so far, with this call
  * @param partitionHash null unless the call selects only rows of that partition of one table
  * @param timestamp unless 0, the call reads the state at this timestamp. See {@link #ofTimestamp}
+ * @param prefersStandby whether a read at a timestamp should run on a standby if one can serve it
  */
 public record ReadScope(
     TableSet tables,
@@ -24,7 +25,8 @@ public record ReadScope(
     boolean isLastStep,
     BucketSet buckets,
     @Nullable Long partitionHash,
-    long timestamp) {
+    long timestamp,
+    boolean prefersStandby) {
   /** Asks for the time since the last commit of any transaction that wrote the call's rows. */
   public static final ReadScope ALL_COMMITS = new ReadScope(TableSet.ALL, TableSet.ALL, 0, false);
 
@@ -42,7 +44,7 @@ public record ReadScope(
       boolean isLastStep,
       BucketSet buckets,
       @Nullable Long partitionHash) {
-    this(tables, earlierTables, cutId, isLastStep, buckets, partitionHash, 0);
+    this(tables, earlierTables, cutId, isLastStep, buckets, partitionHash, 0, false);
   }
 
   /**
@@ -53,11 +55,18 @@ public record ReadScope(
    * ShardReply.Reason#NO_TIMESTAMP_READS}.
    */
   public static ReadScope ofTimestamp(long timestamp) {
-    return new ReadScope(TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, null, timestamp);
+    return new ReadScope(
+        TableSet.EMPTY, TableSet.EMPTY, 0, true, BucketSet.ALL, null, timestamp, false);
   }
 
   public ReadScope withPartition(@Nullable Long newHash) {
-    return new ReadScope(tables, earlierTables, cutId, isLastStep, buckets, newHash, timestamp);
+    return new ReadScope(
+        tables, earlierTables, cutId, isLastStep, buckets, newHash, timestamp, prefersStandby);
+  }
+
+  public ReadScope withStandbyPreference() {
+    return new ReadScope(
+        tables, earlierTables, cutId, isLastStep, buckets, partitionHash, timestamp, true);
   }
 
   /** Asks only for the commit age of a query of a page. */

@@ -64,6 +64,10 @@ public sealed interface ShardReply {
       this(rows, commandTag, portalId, notices, commitCounter, 0, 0, NO_COMMIT, Set.of());
     }
 
+    public boolean isFromStandby() {
+      return hints.contains(CommitHint.READ_ON_STANDBY);
+    }
+
     public Completed withRows(RowBatch newRows) {
       return new Completed(
           newRows,
@@ -208,7 +212,9 @@ public sealed interface ShardReply {
     /** The part has a reservation on an escrow row, which a decision shard commits in a group. */
     HAS_RESERVATIONS,
     /** The host has no CPU time to spare for the additional work of a one-round commit. */
-    HOST_BUSY
+    HOST_BUSY,
+    /** A standby has run the read, so the shard's primary has nothing to commit. */
+    READ_ON_STANDBY
   }
 
   /** Why a request was not executed. */

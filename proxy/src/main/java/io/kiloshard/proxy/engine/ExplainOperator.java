@@ -52,6 +52,9 @@ record ExplainOperator(QueryEngine engine, Operator input, boolean analyzes) imp
               lines.add("Shards: " + statistics.getShardCount());
               lines.add("Rows From Shards: " + statistics.getRowCount());
               lines.add("Shard Requests: " + statistics.getRequestCount());
+              if (statistics.getStandbyReadCount() > 0) {
+                lines.add("Standby Reads: " + statistics.getStandbyReadCount());
+              }
               lines.add(
                   String.format(
                       Locale.ROOT,

@@ -98,7 +98,9 @@ final class Dispatcher {
   CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
     TimestampRead timestampRead = statement.timestampRead;
     CompletableFuture<ReadScope> admitted =
-        timestampRead == null ? null : timestampRead.admitCall(statement.reads, round, call);
+        timestampRead == null
+            ? null
+            : timestampRead.admitCall(statement.reads, round, shardId, buckets, call);
     if (admitted == null) {
       admitted = statement.reads.admitCall(round, shardId, call);
     }

@@ -199,7 +199,7 @@ final class GroupAttempt {
       return;
     }
     resultBytes += completed.rows().length();
-    session.getStatistics().recordReply(shardId, completed.rows().rowCount());
+    session.getStatistics().recordReply(shardId, completed);
     boolean isQuiet =
         ReadScope.precedesStart(completed.quietNanos(), Environment.getNanos() - startNanos);
     List<Result> results =

@@ -68,6 +68,7 @@ public final class SessionGateway extends RoutingGateway {
   private long irreversibleEffectCount;
   private boolean hasCommittedWrites;
   private boolean isTransactionReserved;
+  boolean readsFromStandby;
   private OptionalInt oidShardId = OptionalInt.empty();
   private BooleanSupplier definitionReadTest = () -> false;
   private ReplyListener replyListener = (_, _) -> {};
@@ -163,6 +164,10 @@ public final class SessionGateway extends RoutingGateway {
 
   boolean isTransactionReserved() {
     return isTransactionReserved;
+  }
+
+  public void setReadsFromStandby(boolean value) {
+    readsFromStandby = value;
   }
 
   public void setSettings(SessionSettings settings) {
@@ -446,7 +451,7 @@ public final class SessionGateway extends RoutingGateway {
   Result convertReply(
       @Nullable Transaction owner, int shardId, int rowLimit, ShardReply.Completed reply) {
     replyListener.recordReply(shardId, reply.rows().length());
-    statement.statistics.recordReply(shardId, reply.rows().rowCount());
+    statement.statistics.recordReply(shardId, reply);
     statement.isMultiRound = true;
     if (reply.portalId() != 0) {
       statement.recordPortal(shardId, owner != null && owner.equals(transaction), rowLimit != 0);

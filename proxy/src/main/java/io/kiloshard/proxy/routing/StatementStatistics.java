@@ -12,12 +12,16 @@ public final class StatementStatistics {
   private final BitSet shardIds = new BitSet();
   private long rowCount;
   private int requestCount;
+  private int standbyReadCount;
   private long exchangedBytes;
   private List<String> stageSummaries = List.of();
 
-  void recordReply(int shardId, int replyRowCount) {
+  void recordReply(int shardId, ShardReply.Completed reply) {
     shardIds.set(shardId);
-    rowCount += replyRowCount;
+    if (reply.isFromStandby()) {
+      standbyReadCount++;
+    }
+    rowCount += reply.rows().rowCount();
     requestCount++;
   }
 
@@ -42,6 +46,7 @@ public final class StatementStatistics {
     shardIds.clear();
     rowCount = 0;
     requestCount = 0;
+    standbyReadCount = 0;
     exchangedBytes = 0;
     stageSummaries = List.of();
   }
@@ -70,6 +75,11 @@ public final class StatementStatistics {
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  /** Returns how many shard statements have run on standbys. */
+  public int getStandbyReadCount() {
+    return standbyReadCount;
   }
 
   public int getRequestCount() {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.error.ReadConflictException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardCall;
@@ -87,7 +89,7 @@ final class TimestampRead {
 
   /** Returns null if {@code call} is left to {@code validator}. */
   @Nullable CompletableFuture<ReadScope> admitCall(
-      ReadValidator validator, Round round, ShardCall call) {
+      ReadValidator validator, Round round, int shardId, BucketSet buckets, ShardCall call) {
     Effects effects = call.statement().effects();
     StepKind kind = StepKind.of(call);
     if (round.key.equals(Round.UNVALIDATED_KEY) || kind == StepKind.INDEPENDENT_READ) {
@@ -97,11 +99,12 @@ final class TimestampRead {
     if (scope != null && isUnsupported) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
+    boolean prefersStandby = session.readsFromStandby && suitsStandby(shardId, buckets, call);
     // One shard's current state needs no validation, unless a further call follows. A transaction
     // that has written keeps its reads on its own backends for as long as validation accepts them.
     if (scope == null
         && !isUnsupported
-        && (replacesCut || round.isScatter() && !session.hasWritten())
+        && (replacesCut || prefersStandby || round.isScatter() && !session.hasWritten())
         && validator.canStartAtTimestamp(round)) {
       // The entries of a global index have no timestamps, and no planned statement selects them.
       isUnsupported =
@@ -117,8 +120,31 @@ final class TimestampRead {
     if (needsRetention && retention == null) {
       retention = SnapshotRetention.start(session.getClient(), scope.timestamp());
     }
+    ReadScope callScope = scope.withPartition(validator.readSet.findPartitionHash(round));
     return CompletableFuture.completedFuture(
-        scope.withPartition(validator.readSet.findPartitionHash(round)));
+        prefersStandby ? callScope.withStandbyPreference() : callScope);
+  }
+
+  /**
+   * Tests whether the shard has a standby, and the result depends only on rows that it replays.
+   * Sequences and system relations, which differ there, are in the home bucket.
+   */
+  private boolean suitsStandby(int shardId, BucketSet buckets, ShardCall call) {
+    Effects effects = call.statement().effects();
+    return effects.hasFlag(Effects.Flag.SCANS_ROWS)
+        && !effects.hasFlag(Effects.Flag.UNBATCHABLE)
+        && !effects.hasFlag(Effects.Flag.CHANGES_SESSION)
+        && !(effects.hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)
+            && BucketSet.of(Buckets.HOME_BUCKET).containsAll(buckets))
+        && call.executionCount() == 1
+        && !session.hasWritten()
+        && session
+            .getClient()
+            .getView()
+            .getRoutingTable()
+            .findShard(shardId)
+            .filter(shard -> shard.nodes().size() > 1)
+            .isPresent();
   }
 
   /** See {@link ReadScope#ofTimestamp}. */

@@ -409,6 +409,7 @@ public final class Session implements QueryContext {
   private <T> CompletableFuture<T> startAttempt(Supplier<CompletableFuture<T>> attempt) {
     checkNotCancelled();
     gateway.setSettings(getSettings());
+    gateway.setReadsFromStandby(getSettingValues().readsFromStandby());
     portals.recordSettings(getSettingValues());
     portals.recordChanges(gateway.takeChangedTables());
     knownOids.selectShard();

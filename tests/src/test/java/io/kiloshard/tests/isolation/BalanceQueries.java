@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TestClusterBuilder;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -39,12 +40,15 @@ final class BalanceQueries {
   }
 
   static TestCluster startCluster() {
+    return configureCluster().start();
+  }
+
+  static TestClusterBuilder configureCluster() {
     return TestCluster.builder()
         .withShards(3)
         .withAgents(1)
         .withProxies(1)
-        .withSetting(Setting.INTERMEDIATE_RESULT_BYTES, 64 << 10)
-        .start();
+        .withSetting(Setting.INTERMEDIATE_RESULT_BYTES, 64 << 10);
   }
 
   static void assertZeroTotal(Connection connection, String script) throws SQLException {

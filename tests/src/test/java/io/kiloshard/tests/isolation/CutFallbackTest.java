@@ -1,12 +1,19 @@
 package io.kiloshard.tests.isolation;
 
 import static io.kiloshard.core.testing.Polling.waitUntil;
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.harness.Sql.queryString;
 import static io.kiloshard.tests.isolation.BalanceQueries.assertZeroTotal;
 import static io.kiloshard.tests.isolation.BalanceQueries.countCuts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.Role;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,6 +61,38 @@ class CutFallbackTest {
                   return countCuts(cluster) >= cutCount + 5;
                 }));
   }
+
+  /** Both queries of each transaction read its cut, although transfers commit between them. */
+  @Test
+  void repeatableReadSeesOneStateOnACut() throws Exception {
+    String selectBalances = "SELECT balance, id FROM accounts ORDER BY id";
+    double cutCount = countCuts(cluster);
+    try (Connection observer = bank.openConnection(0)) {
+      bank.runBeside(
+          bank::transferBetweenAccounts,
+          20,
+          connection -> {
+            executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            // The other shards are first used after later commits.
+            String firstBalance =
+                queryString(
+                    connection, "SELECT balance FROM accounts WHERE id = ?", bank.getKey(0));
+            waitUntil(
+                "a later transfer has committed",
+                () ->
+                    !queryString(
+                            observer, "SELECT balance FROM accounts WHERE id = ?", bank.getKey(0))
+                        .equals(firstBalance));
+            assertZeroTotal(connection, selectBalances);
+            assertThat(queryRows(connection, selectBalances))
+                .contains(List.of(firstBalance, Integer.toString(bank.getKey(0))));
+            executeSql(connection, "COMMIT");
+          });
+    }
+    assertThat(countCuts(cluster)).isGreaterThanOrEqualTo(cutCount + 20);
+  }
+
+  
 
   /** A query of over 5 s outlasts any cut that holds commits. */
   @Test

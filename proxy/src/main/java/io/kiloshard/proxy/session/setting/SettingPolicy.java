@@ -59,6 +59,9 @@ public final class SettingPolicy {
       }
       return fixedValue;
     }
+    if (name.equals(SessionParameters.READ_FROM)) {
+      return normalizeReadTarget(name, value);
+    }
     if (name.equals(SHOW_PLACEMENT)) {
       return SettingSyntax.formatBoolean(SettingSyntax.parseBoolean(name, value));
     }
@@ -104,6 +107,15 @@ public final class SettingPolicy {
       throw SettingSyntax.createInvalidValueError(name, value);
     }
     return level;
+  }
+
+  private static String normalizeReadTarget(String name, String value) {
+    String target = value.toLowerCase(Locale.ROOT);
+    if (!target.equals("primary") && !target.equals("standby")) {
+      throw SettingSyntax.createInvalidValueError(name, value)
+          .withHint("Available values: primary, standby.");
+    }
+    return target;
   }
 
   /** Truncates at a character boundary, and replaces each byte outside printable ASCII. */

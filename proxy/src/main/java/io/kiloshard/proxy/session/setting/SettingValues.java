@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.session.setting;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
@@ -27,6 +28,7 @@ public final class SettingValues {
   private final String defaultIsolationLevel;
   private final boolean isReadOnlyByDefault;
   private final boolean isDeferrableByDefault;
+  private final boolean readsFromStandby;
   private final long statementTimeoutMillis;
   private final long idleTransactionTimeoutMillis;
   private final long idleSessionTimeoutMillis;
@@ -55,6 +57,7 @@ public final class SettingValues {
     defaultIsolationLevel = getValue(SettingPolicy.DEFAULT_ISOLATION);
     isReadOnlyByDefault = getValue(SettingPolicy.DEFAULT_READ_ONLY).equals("on");
     isDeferrableByDefault = getValue(SettingPolicy.DEFAULT_DEFERRABLE).equals("on");
+    readsFromStandby = getValue(SessionParameters.READ_FROM).equals("standby");
     statementTimeoutMillis = getMillis(SettingPolicy.STATEMENT_TIMEOUT);
     idleTransactionTimeoutMillis = getMillis(SettingPolicy.IDLE_TRANSACTION_TIMEOUT);
     idleSessionTimeoutMillis = getMillis(SettingPolicy.IDLE_SESSION_TIMEOUT);
@@ -63,7 +66,7 @@ public final class SettingValues {
   /** Returns a copy with a validated {@code value}, or with the default if it is null. */
   SettingValues withValue(String name, @Nullable String value) {
     var newOverrides = new HashMap<>(overrides);
-    if (value == null && name.contains(".")) {
+    if (value == null && isCustom(name)) {
       newOverrides.put(name, SessionSettings.DEFAULT_VALUE);
     } else if (value == null || value.equals(defaults.get(name))) {
       newOverrides.remove(name);
@@ -94,7 +97,7 @@ public final class SettingValues {
     }
     var newOverrides = new HashMap<>(overrides);
     for (String name : later.overrides.keySet()) {
-      if (name.contains(".")) {
+      if (isCustom(name)) {
         newOverrides.putIfAbsent(name, SessionSettings.DEFAULT_VALUE);
       }
     }
@@ -139,12 +142,20 @@ public final class SettingValues {
     return isDeferrableByDefault;
   }
 
+  public boolean readsFromStandby() {
+    return readsFromStandby;
+  }
+
   public long getStatementTimeoutMillis() {
     return statementTimeoutMillis;
   }
 
   public long getIdleTimeoutMillis(boolean isInTransaction) {
     return isInTransaction ? idleTransactionTimeoutMillis : idleSessionTimeoutMillis;
+  }
+
+  private static boolean isCustom(String name) {
+    return name.contains(".") && !SettingPolicy.isHeldByProxy(name);
   }
 
   private long getMillis(String name) {
