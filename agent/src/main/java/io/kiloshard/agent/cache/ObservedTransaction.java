@@ -2,7 +2,6 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.cache.ObservedWrite.Change;
 import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.routing.BucketSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +27,8 @@ final class ObservedTransaction {
   /** The pending writes that stand for its exclusive table locks. */
   final Map<TableName, PendingWrites.Entry> lockMarks = new HashMap<>();
 
-  /** The buckets on which a statement can see its writes or take its locks. */
-  BucketSet buckets = BucketSet.EMPTY;
+  /** The shard keys on which a statement can see its writes or take its locks. */
+  final WrittenKeys keys = new WrittenKeys();
 
   /** Null until a two-phase commit begins. Tests for a table that it wrote on several shards. */
   @Nullable Predicate<TableName> isSpannedTable;

@@ -41,11 +41,6 @@ public interface PageSource {
     return TimeInterval.UNKNOWN;
   }
 
-  /** Tests whether this event loop serves the shard. */
-  default boolean ownsShard(int shardId) {
-    return false;
-  }
-
   /** Dispatches a query that need not follow the watches which were sent before it. */
   default void dispatchUnordered(ShardRequest.Execute query, Consumer<ShardReply> replySink) {
     dispatchRequest(query, replySink);
@@ -54,6 +49,11 @@ public interface PageSource {
   /** Runs the queries for a listing, possibly after others. */
   default <T> CompletableFuture<T> runRefresh(Supplier<CompletableFuture<T>> read) {
     return read.get();
+  }
+
+  /** Tests, on any thread, whether a row that no page needs is likely to cost a read from disk. */
+  default boolean isDiskBound() {
+    return false;
   }
 
   default ListingPolicy getListingPolicy() {

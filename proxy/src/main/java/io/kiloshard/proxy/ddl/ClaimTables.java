@@ -6,6 +6,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.unique.BulkClaimFill;
 import io.kiloshard.proxy.engine.unique.ClaimRepair;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Creates and fills the claim tables of global unique keys, in a transaction that changes the
@@ -32,6 +34,9 @@ import java.util.function.Predicate;
 record ClaimTables(CatalogAccess access) {
   /** The wait holds the catalog lock, which the awaited transaction can need. */
   private static final long MAX_WRITER_WAIT_MILLIS = 60_000;
+
+  private static final String COLUMNS =
+      " (digest pg_catalog.uuid PRIMARY KEY, shard_key pg_catalog.text, token pg_catalog.int8)";
 
   /**
    * Creates each of {@code names} that does not exist by {@code applyChange}, and fills them all.
@@ -51,16 +56,39 @@ record ClaimTables(CatalogAccess access) {
     newNames.forEach(
         name ->
             changes.add(
-                createChange(ClaimStore.formatCreateTable(name), name, ClaimStore.SHARD_KEY)));
+                createChange(
+                    "CREATE TABLE " + name.toSql() + COLUMNS, name, ClaimStore.SHARD_KEY)));
     return Futures.runSequentially(changes, applyChange::apply)
         .thenCompose(
             _ ->
                 visitKeys(
-                    key -> names.contains(key.claims()),
+                    key -> names.contains(key.claims()) && !key.lacksClaims(),
                     (table, key) ->
                         isConcurrent && newNames.contains(key.claims())
                             ? fillConcurrently(table, key)
                             : refillTable(table, key, this::claimAllRows)));
+  }
+
+  /**
+   * Stores the successor of {@code catalog}, in which {@code keys} have their claims, and fills
+   * them.
+   */
+  CompletableFuture<Void> refillKeys(Catalog catalog, List<GlobalUniqueKey> keys) {
+    Set<TableName> names = keys.stream().map(GlobalUniqueKey::claims).collect(Collectors.toSet());
+    List<Table> tables =
+        catalog.tables().stream()
+            .map(
+                table ->
+                    table.withGlobalUniqueKeys(
+                        table.globalUniqueKeys().stream()
+                            .map(
+                                key ->
+                                    names.contains(key.claims()) ? key.withLacksClaims(false) : key)
+                            .toList()))
+            .toList();
+    return access
+        .storeCatalog(catalog.shardIds(), catalog.changeSchema(tables), WriteScope.EMPTY)
+        .thenCompose(_ -> refillTables(key -> names.contains(key.claims())));
   }
 
   /** Replaces the claims of the keys that match {@code filter}. Writes of their tables wait. */
@@ -70,6 +98,15 @@ record ClaimTables(CatalogAccess access) {
         (table, key) ->
             drainTables(List.of(table.name(), key.claims()))
                 .thenCompose(_ -> refillTable(table, key, this::claimAllRows)));
+  }
+
+  /** Adds the keys of the locked {@code partition} to the claims of its top-level table. */
+  CompletableFuture<Void> claimAttachedRows(Table partition) {
+    return Futures.runSequentially(
+        partition.globalUniqueKeys(),
+        key ->
+            new BulkClaimFill(new ClaimStore(getCatalog(), partition, key), access.gateway())
+                .addAllRows());
   }
 
   /** Replaces all claims. A row of {@code oldBuckets} gets none if another row has its key. */
@@ -86,8 +123,11 @@ record ClaimTables(CatalogAccess access) {
   private CompletableFuture<Void> visitKeys(
       Predicate<GlobalUniqueKey> filter,
       BiFunction<Table, GlobalUniqueKey, CompletableFuture<?>> action) {
+    // A partition shares the claims of its top-level table.
     return Futures.runSequentially(
-        getCatalog().tables(),
+        getCatalog().tables().stream()
+            .filter(table -> !table.hasTrait(Table.Trait.PARTITION))
+            .toList(),
         table ->
             Futures.runSequentially(
                 table.globalUniqueKeys().stream().filter(filter).toList(),

@@ -117,11 +117,19 @@ final class ExpressionBinder {
   }
 
   private void bindCall(FunctionCall call, Scope scope) {
+    // Its arguments locate the row, but its result is the same on any shard.
+    if (call.names().equals(List.of("kiloshard", Functions.IS_INSERTED_ROW))) {
+      return;
+    }
     if (Functions.accessesOldKeys(call)) {
       bindExpressions(call.getChildren(), scope);
       return;
     }
-    Functions.checkAllowed(call.getName());
+    if (call.names().size() <= 2 && ActivityNames.FUNCTIONS.containsKey(call.getName())) {
+      binder.features.add(Feature.READS_ACTIVITY);
+    } else {
+      Functions.checkAllowed(call.getName());
+    }
     Block block = scope.block();
     int referenceCount = block.references.size();
     int outerReferenceCount = block.outerReferenceCount;
