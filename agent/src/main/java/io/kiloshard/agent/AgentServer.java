@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.standby.ReportPriority;
 import io.kiloshard.agent.activity.ActivityReporter;
 import io.kiloshard.agent.activity.HealthMetrics;
 import io.kiloshard.agent.backup.ArchiveService;
@@ -141,6 +142,7 @@ public final class AgentServer implements AutoCloseable {
     context.addActivationHook(
         runtime -> getLoop(runtime.getEventLoop()).installShard(runtime, witness));
     ReplicatedPrimary.install(context);
+ ReportPriority.install(context);
     ShardMoves.install(context);
     IndexBuildSweeper.install(context);
     IndexFeed.install(context);

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.snapshot;
 
-import java.util.SortedSet;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
@@ -16,6 +15,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,10 +31,11 @@ final class StandbyHolder {
   private static final ShardStatement EXPORT =
       Command.createStatement(StandbySnapshotFile.EXPORT_SQL);
 
-  private static final ShardStatement SELECT_UNCOMMITTED = Command.createStatement(StandbySnapshotFile.UNCOMMITTED_SQL);
+  private static final ShardStatement SELECT_UNCOMMITTED =
+      Command.createStatement(StandbySnapshotFile.UNCOMMITTED_SQL);
 
- /**
- * Lists the IDs from $2 to $3 that have the commit time of one of the transactions $1, as their
+  /**
+   * Lists the IDs from $2 to $3 that have the commit time of one of the transactions $1, as their
    * subtransactions do. The second column is false if a commit among $1 has no time.
    */
   private static final ShardStatement SELECT_SAME_COMMIT_TIME =
@@ -136,7 +137,8 @@ final class StandbyHolder {
         .thenCompose(
             _ -> {
               StandbySnapshotFile base = parseExport(query, source.xmax);
-              return completeBase(backend, source, base).thenCompose(parentXids -> findHiddenXids(backend, source, parentXids))
+              return completeBase(backend, source, base)
+                  .thenCompose(parentXids -> findHiddenXids(backend, source, parentXids))
                   .thenApply(xids -> base.formatWrite(name, export.join(), source.xmax, xids));
             })
         .thenCompose(
@@ -148,17 +150,26 @@ final class StandbyHolder {
   }
 
   /** Returns the hidden transactions whose subtransactions {@code base} may not list. */
-  private static CompletableFuture<List<Long>> completeBase(Backend backend, Source source, StandbySnapshotFile base) {
+  private static CompletableFuture<List<Long>> completeBase(
+      Backend backend, Source source, StandbySnapshotFile base) {
     if (base.isComplete()) {
-      return CompletableFuture.completedFuture(source.hiddenXids.stream().filter(base::isFinished).toList());
+      return CompletableFuture.completedFuture(
+          source.hiddenXids.stream().filter(base::isFinished).toList());
     }
     checkSearchRange(base.xmin, base.xmax);
-    var query = new Command(SELECT_UNCOMMITTED, Parameters.ofText(Long.toString(base.xmin), Long.toString(base.xmax - 1)));
-    return backend.runCommands(List.of(query)).thenApply(_ -> {
-      base.addUncommitted(query.getFirstRow().getFirst());
-      // A transaction can have committed between the tests of its ID and of a subtransaction's.
-      return List.copyOf(source.hiddenXids);
-    });
+    var query =
+        new Command(
+            SELECT_UNCOMMITTED,
+            Parameters.ofText(Long.toString(base.xmin), Long.toString(base.xmax - 1)));
+    return backend
+        .runCommands(List.of(query))
+        .thenApply(
+            _ -> {
+              base.addUncommitted(query.getFirstRow().getFirst());
+              // A transaction can have committed between the tests of its ID and of a
+              // subtransaction's.
+              return List.copyOf(source.hiddenXids);
+            });
   }
 
   private static void checkSearchRange(long firstXid, long endXid) {

@@ -40,12 +40,12 @@ final class StandbySnapshotFile {
   private final NavigableSet<Long> runningXids = new TreeSet<>();
   private final String header;
   private final String dataDirectory;
- private boolean isComplete;
+  private boolean isComplete;
 
   private StandbySnapshotFile(Matcher export, String dataDirectory, long nearbyXid) {
     this.dataDirectory = dataDirectory;
     header = export.group("header");
- isComplete = export.group("overflow").equals("0");
+    isComplete = export.group("overflow").equals("0");
     xmin = widenXid(Long.parseLong(export.group("xmin")), nearbyXid);
     xmax = widenXid(Long.parseLong(export.group("xmax")), nearbyXid);
     SnapshotFile.parseNumbers(export.group("xids"))
@@ -53,8 +53,8 @@ final class StandbySnapshotFile {
   }
 
   /**
-   * Parses the result of {@link #EXPORT_SQL}. Returns nothing unless it is a snapshot of a
- * server in recovery.
+   * Parses the result of {@link #EXPORT_SQL}. Returns nothing unless it is a snapshot of a server
+   * in recovery.
    *
    * @param nearbyXid any 64-bit ID within 2^31 of the export's 32-bit IDs
    */
@@ -88,8 +88,10 @@ final class StandbySnapshotFile {
    */
   Optional<String> formatWrite(
       String name, StandbySnapshotFile holder, long hiddenXmax, Collection<Long> hiddenXids) {
-    if (!isComplete) { throw new IllegalStateException("the base does not list all running transactions"); }
- long newXmax = Math.min(xmax, hiddenXmax);
+    if (!isComplete) {
+      throw new IllegalStateException("the base does not list all running transactions");
+    }
+    long newXmax = Math.min(xmax, hiddenXmax);
     NavigableSet<Long> xids = new TreeSet<>(runningXids);
     xids.addAll(hiddenXids);
     xids.tailSet(newXmax).clear();

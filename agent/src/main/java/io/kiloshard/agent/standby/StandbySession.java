@@ -1,5 +1,6 @@
 package io.kiloshard.agent.standby;
 
+import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StandbySession {
   private static final long MAX_REPLAY_WAIT_MILLIS = 250;
-  private static final long REPLAY_POLL_MICROS = 500;
+  private static final long REPORT_MILLIS = 50;
+ private static final long REPLAY_POLL_MICROS = 500;
   private static final long CHECK_INTERVAL_MILLIS = 250;
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -53,7 +55,8 @@ public final class StandbySession {
   private record ReplayWaiter(long lsn, long xmin, CompletableFuture<Void> end) {}
 
   private final ShardRuntime runtime;
-  private final Standbys owner;
+  private final ShardNode node;
+ private final Standbys owner;
   private final String id =
       Long.toHexString(Environment.getRandom().nextLong()).toUpperCase(Locale.ROOT);
   private final BackendPool pool;
@@ -72,7 +75,8 @@ public final class StandbySession {
 
   StandbySession(ShardRuntime runtime, BackendPool primaryPool, ShardNode node, Standbys owner) {
     this.runtime = runtime;
-    this.owner = owner;
+    this.node = node;
+ this.owner = owner;
     CompletableFuture<BackendConnector> connector =
         CompletableFuture.supplyAsync(
             () -> BackendConnector.ofStandby(runtime, node, this::close, this::checkStartTime),
@@ -148,8 +152,23 @@ public final class StandbySession {
             });
   }
 
+  /**
+   * Runs a client's query. After {@link #REPORT_MILLIS}, it continues at idle priority, and the
+   * backend serves no further query.
+   */
+  public CompletableFuture<Outcome> runQuery(Backend backend, List<Command> commands) {
+    Runnable lowerPriority = () -> {
+      if (isOpen()) {
+        backend.retire();
+        ReportPriority.requestIdlePriority(runtime, node, backend.getPid());
+      }
+    };
+    Future<?> timer = runtime.getEventLoop().schedule(lowerPriority, REPORT_MILLIS, TimeUnit.MILLISECONDS);
+    return backend.runCancellableExchange(commands).whenComplete((_, _) -> timer.cancel(false));
+  }
+
   /** Makes {@code future} fail if the session closes first. */
-  public <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
+  private <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
     if (closeError != null) {
       future.completeExceptionally(closeError);
     }

@@ -71,7 +71,7 @@ final class StandbyRead {
                 snapshot
                     .getSession()
                     .runOnBackend(
-                        statement.isReport ? Purpose.REPORT : Purpose.STATEMENT,
+                        Purpose.STATEMENT,
                         statement.request.settings(),
                         leased -> sendQuery(leased, name)))
         .whenComplete((_, failure) -> finishQuery(failure, primaryRead));
@@ -110,8 +110,7 @@ final class StandbyRead {
     statement.appendStartTimes(commands);
     commands.add(query);
     backend = leased;
-    return leased
-        .runCancellableExchange(commands)
+    return snapshot.getSession().runQuery(leased, commands)
         .thenAccept(
             outcome -> {
               backend = null;

@@ -1,8 +1,8 @@
 package io.kiloshard.agent.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -56,7 +56,7 @@ class StandbySnapshotFileTest {
   @Test
   void refusesPromotedServer() {
     String export = formatExport(100, 110, 100);
-    
+
     assertThat(tryParse(export.replace("rec:1", "rec:0"))).isEmpty();
   }
 
@@ -64,9 +64,11 @@ class StandbySnapshotFileTest {
   void writesOverflowedBaseOnlyWithItsUncommittedXids() {
     StandbySnapshotFile holder = parse(formatExport(100, 100));
     StandbySnapshotFile base = parse(formatExport(110, 120).replace("sof:0\nsxcnt:0", "sof:1"));
-    assertThatIllegalStateException().isThrownBy(() -> base.formatWrite("A", holder, 120, List.of()));
+    assertThatIllegalStateException()
+        .isThrownBy(() -> base.formatWrite("A", holder, 120, List.of()));
     base.addUncommitted("{110,112}");
-    assertThat(base.formatWrite("A", holder, 120, List.of()).orElseThrow()).contains("sof:0,sxcnt:2,sxp:110,sxp:112,");
+    assertThat(base.formatWrite("A", holder, 120, List.of()).orElseThrow())
+        .contains("sof:0,sxcnt:2,sxp:110,sxp:112,");
   }
 
   private static String formatExport(long xmin, long xmax, long... runningXids) {

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.plan.Plan;
 import java.util.Arrays;
@@ -41,7 +42,9 @@ final class PlanCache {
     }
   }
 
-  record Entry(Plan plan, PlannedQuery query, PlanDependencies dependencies) {}
+  /** {@code expiryNanos} is null unless another shard than the home shard may have described it. */
+  record Entry(
+      Plan plan, PlannedQuery query, PlanDependencies dependencies, @Nullable Long expiryNanos) {}
 
   private final Cache<Key, Entry> plans;
 
@@ -64,7 +67,12 @@ final class PlanCache {
   }
 
   @Nullable Entry findPlan(Key key) {
-    return plans.getIfPresent(key);
+    Entry entry = plans.getIfPresent(key);
+    return entry != null
+            && entry.expiryNanos != null
+            && Environment.getNanos() - entry.expiryNanos > 0
+        ? null
+        : entry;
   }
 
   /** Also adopts a plan for one of {@code earlierCatalogs} that no later change can affect. */

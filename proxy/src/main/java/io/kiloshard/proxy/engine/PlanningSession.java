@@ -3,6 +3,7 @@ package io.kiloshard.proxy.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
@@ -20,12 +21,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the planner, which blocks on its own thread, to a session on an event loop. */
 final class PlanningSession implements PlanningContext, ExplainContext {
+  /** Clients look up the table OIDs of a description on the home shard. */
+  private static final long FOREIGN_OID_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final PlanCache cache;
   private final QueryContext session;
   private final Executor eventLoop;
@@ -33,6 +38,7 @@ final class PlanningSession implements PlanningContext, ExplainContext {
   private final int homeShardId;
   private final List<String> searchPath;
   private final PlanCompiler compiler;
+  private @Nullable Long expiryNanos;
 
   /** Must be called on the event loop. */
   PlanningSession(QueryEngine engine, PlanCache cache, QueryContext session) {
@@ -86,7 +92,15 @@ final class PlanningSession implements PlanningContext, ExplainContext {
 
   @Override
   public Description describeStatement(String sql, int[] parameterTypes) {
-    return awaitResult(context -> QueryEngine.describeStatement(context, sql, parameterTypes));
+    return awaitResult(
+        context ->
+            QueryEngine.describeStatement(context, sql, parameterTypes)
+                .whenComplete(
+                    (_, _) -> {
+                      if (!context.getGateway().isHomeShardResponsive()) {
+                        expiryNanos = Environment.getNanos() + FOREIGN_OID_LIFETIME_NANOS;
+                      }
+                    }));
   }
 
   @Override
@@ -113,6 +127,9 @@ final class PlanningSession implements PlanningContext, ExplainContext {
     if (entry == null) {
       return null;
     }
+    if (entry.expiryNanos() != null) {
+      expiryNanos = entry.expiryNanos();
+    }
     compiler.addCompiled(entry.plan().root(), entry.query().root());
     return entry.plan();
   }
@@ -123,7 +140,7 @@ final class PlanningSession implements PlanningContext, ExplainContext {
     if (sql.length() <= PlanCache.MAX_SQL_LENGTH) {
       cache.storePlan(
           new PlanCache.Key(catalog, homeShardId, searchPath, sql, parameterTypes),
-          new PlanCache.Entry(plan, compilePlan(plan), dependencies.get()));
+          new PlanCache.Entry(plan, compilePlan(plan), dependencies.get(), expiryNanos));
     }
   }
 

@@ -65,7 +65,7 @@ record RouteOperator(RouteNode node, int maxBytes) implements CursorOperator {
       context
           .querySession(
               session ->
-                  sendCall(session.getGateway(), bucket, explain)
+                  sendCall(session.getGateway().withoutValidation(), bucket, explain)
                       .thenCompose(result -> Results.collectRows(result, maxBytes)))
           .ifPresent(
               result -> {

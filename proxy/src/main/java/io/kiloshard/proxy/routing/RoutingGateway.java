@@ -107,6 +107,11 @@ abstract class RoutingGateway implements ShardGateway {
     return getSession().getOidShardId().orElse(findOwner(Buckets.HOME_BUCKET));
   }
 
+  @Override
+  public boolean isHomeShardResponsive() {
+    return getClient().isResponsive(getHomeShardId());
+  }
+
   private boolean usesFormerHomeShard() {
     return getHomeShardId() != findOwner(Buckets.HOME_BUCKET);
   }
@@ -159,7 +164,7 @@ abstract class RoutingGateway implements ShardGateway {
     return repeatUntilExecuted(
         () -> {
           int homeShardId = getHomeShardId();
-          if (getClient().getOutageNanos(homeShardId) < 0) {
+          if (getClient().isResponsive(homeShardId)) {
             // A transaction's own DDL and locks can affect a description.
             return hasWritten() || usesFormerHomeShard()
                 ? dispatcher.tryDescribe(homeShardId, statement)

@@ -57,6 +57,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Whether the transaction, if any, has stored a catalog. */
   boolean hasStagedCatalog();
 
+  /** If not, a description can have the table OIDs of another shard. */
+  boolean isHomeShardResponsive();
+
   /** Describes a statement, on the home bucket's shard if it is available. */
   CompletableFuture<Description> describeStatement(ShardStatement statement);
 

@@ -10,7 +10,9 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.protocol.ShardConnection;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class AgentConnection {
   private final ClusterClock clock;
   // Bounded by the sessions' requests in flight, and emptied when the connection attempt ends.
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+  private final Set<CompletableFuture<ShardReply>> abandonableReplies = new LinkedHashSet<>();
   private @Nullable ShardConnection requests;
   private @Nullable RpcConnection connection;
   private final SilenceDetector silence = new SilenceDetector(this::sendProbe);
@@ -79,6 +82,19 @@ final class AgentConnection {
     return reply;
   }
 
+  /**
+   * Makes {@code reply} a refusal if the agent turns silent first, so that the caller can ask
+   * another shard. If it is silent already, the caller had no other.
+   */
+  CompletableFuture<ShardReply> abandonOnSilence(CompletableFuture<ShardReply> reply) {
+    CompletableFuture<ShardReply> result = reply.copy();
+    if (!isSilent()) {
+      abandonableReplies.add(result);
+      result.whenComplete((_, _) -> abandonableReplies.remove(result));
+    }
+    return result;
+  }
+
   boolean isOpen() {
     return connection != null && connection.isOpen();
   }
@@ -97,7 +113,11 @@ final class AgentConnection {
     if (isSilent() && !isOpen() && !connecting) {
       sendProbe();
     }
-    return silence.handleTick(load.hasPendingRequests() || connecting);
+    boolean needsTicks = silence.handleTick(load.hasPendingRequests() || connecting);
+    if (isSilent()) {
+      List.copyOf(abandonableReplies).forEach(reply -> reply.complete(UNREACHABLE));
+    }
+    return needsTicks;
   }
 
   /** Fails the requests in flight, whose outcomes are then unknown. */

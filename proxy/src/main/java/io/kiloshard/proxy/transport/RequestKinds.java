@@ -1,10 +1,12 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
 import io.kiloshard.core.shard.ShardRequest.TakeCut;
+import io.kiloshard.core.shard.ShardStatement.Access;
 
-/** The properties of a request that decide which of a replicated shard's agents get it. */
+/** The properties of a request that decide which agents get it. */
 final class RequestKinds {
   private RequestKinds() {}
 
@@ -26,6 +28,16 @@ final class RequestKinds {
           };
       default -> false;
     };
+  }
+
+  /** Tests for a request of the planner that any shard can answer, and that has no effect. */
+  static boolean needsOnlyCatalogs(ShardRequest request) {
+    return request instanceof ShardRequest.Describe describe && describe.transaction() == null
+        || request instanceof ShardRequest.Execute execute
+            && execute.buckets().isEmpty()
+            && execute.transaction() == null
+            && execute.call().statement().access() == Access.READ
+            && execute.call().statement().effects().equals(Effects.READS_CATALOGS);
   }
 
   static boolean abortsWork(ShardRequest request) {

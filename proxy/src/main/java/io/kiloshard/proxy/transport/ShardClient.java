@@ -234,6 +234,13 @@ public final class ShardClient implements ShardTransport {
     return endpoint == null ? 0 : endpoint.getOutageNanos();
   }
 
+  public boolean isResponsive(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint != null
+        && endpoint.getOutageNanos() < 0
+        && !endpoint.agents.get(endpoint.agentIndex).isSilent();
+  }
+
   /** Chooses a random owner of buckets, and prefers one that is neither unavailable nor slow. */
   public int chooseShard() {
     List<Assignment> owners = view.getRouting().assignBuckets(BucketSet.ALL);
@@ -241,7 +248,7 @@ public final class ShardClient implements ShardTransport {
     int fallbackShardId = owners.get(startIndex).shardId();
     for (int offset = 0; offset < owners.size(); offset++) {
       int shardId = owners.get((startIndex + offset) % owners.size()).shardId();
-      if (getOutageNanos(shardId) < 0) {
+      if (isResponsive(shardId)) {
         if (!view.hasSlowPrimary(shardId)) {
           return shardId;
         }
@@ -375,7 +382,15 @@ public final class ShardClient implements ShardTransport {
         case ShardRequest.Cancel _ -> reply;
         case ShardRequest.GetTopology _ ->
             reply.thenApply(received -> skipRefusingAgent(usedIndex, received));
-        default -> reply.thenApply(received -> recordReply(usedIndex, received));
+        default -> {
+          CompletableFuture<ShardReply> recorded =
+              reply.thenApply(received -> recordReply(usedIndex, received));
+          if (!RequestKinds.needsOnlyCatalogs(request)) {
+            yield recorded;
+          }
+          scheduleSilenceCheck();
+          yield agents.get(usedIndex).abandonOnSilence(recorded);
+        }
       };
     }
 

@@ -102,11 +102,54 @@ class StalledShardTest {
     }
   }
 
-  private static void queryOtherShard(Connection connection) throws SQLException {
+  /** A wait for the heartbeat timeout would close the connection that has the open cursor. */
+  @Test
+  void planningLeavesASilentHomeShardBeforeItsConnectionTimesOut() throws Exception {
+    try (var cluster = TestCluster.builder().withShards(2).withAgents(2).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE counters (id bigint PRIMARY KEY, value int) WITH (shard_key = 'id')",
+          "CREATE TABLE notes AS SELECT generate_series(1, 10000) AS id");
+      waitUntil(
+          "a cursor on the home shard outlasts the planning",
+          () -> {
+            try (Connection session = cluster.openConnection()) {
+              session.setAutoCommit(false);
+              try (var statement = session.createStatement()) {
+                statement.setFetchSize(1);
+                var cursor = statement.executeQuery("SELECT id FROM notes");
+                cluster.pauseNode("agent-0");
+                try {
+                  Sql.queryRows(
+                      session,
+                      "SELECT value AS v%d FROM counters WHERE id = ?"
+                          .formatted(keySequence.incrementAndGet()),
+                      findKeyOfOtherShard());
+                } finally {
+                  cluster.resumeNode("agent-0");
+                }
+                int rowCount = 0;
+                for (cursor.setFetchSize(10_000); cursor.next(); ) {
+                  rowCount++;
+                }
+                return rowCount == 10_000;
+              }
+            }
+          });
+    }
+  }
+
+  private static int findKeyOfOtherShard() {
     int key = 0;
     while (Buckets.hashInteger(key) % 2 == 0) {
       key++;
     }
+    return key;
+  }
+
+  private static void queryOtherShard(Connection connection) throws SQLException {
+    int key = findKeyOfOtherShard();
     Sql.executeSql(
         connection,
         "PREPARE get_value(bigint) AS SELECT value FROM counters WHERE id = $1",

@@ -8,9 +8,7 @@ import static io.kiloshard.tests.isolation.BalanceQueries.assertZeroTotal;
 import static io.kiloshard.tests.isolation.BalanceQueries.countCuts;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.core.config.Role;
 import io.kiloshard.tests.harness.TestCluster;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -91,8 +89,6 @@ class CutFallbackTest {
     }
     assertThat(countCuts(cluster)).isGreaterThanOrEqualTo(cutCount + 20);
   }
-
-  
 
   /** A query of over 5 s outlasts any cut that holds commits. */
   @Test

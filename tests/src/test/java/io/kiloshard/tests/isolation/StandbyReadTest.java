@@ -10,6 +10,10 @@ import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static io.kiloshard.tests.isolation.BalanceQueries.assertZeroTotal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import io.kiloshard.core.cpu.ProcessScheduling;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.tests.harness.TestCluster;
@@ -190,6 +194,21 @@ class StandbyReadTest {
   }
 
   @Test
+  void reportContinuesAtIdlePriority() throws Exception {
+    Future<?> report = startEndlessReport();
+    try (Connection standby = cluster.openShardConnection(findStandbyName())) {
+      int pid = (int) queryLong(standby, SELECT_REPORT_PID);
+      try {
+        assumeTrue(ProcessScheduling.canLeaveIdlePolicy(pid));
+        waitUntil("the policy is SCHED_IDLE", () -> Files.readString(Path.of("/proc/" + pid + "/stat")).split(" ", -1)[40].equals("5"));
+      } finally {
+        executeSql(standby, "SELECT pg_cancel_backend(" + pid + ")");
+      }
+    }
+    report.get();
+  }
+
+  @Test
   void timeoutEndsTheQueryOnTheStandby() throws Exception {
     try (Connection reader = openReader()) {
       String sql = formatEndlessReport();
@@ -247,7 +266,7 @@ class StandbyReadTest {
   }
 
   /** A savepoint before a shard's first write makes the standby's snapshots overflow. */
- private void transferInSubtransaction(Connection connection) throws SQLException {
+  private void transferInSubtransaction(Connection connection) throws SQLException {
     int first = bank.drawKey();
     int second = bank.drawKey();
     executeSql(
