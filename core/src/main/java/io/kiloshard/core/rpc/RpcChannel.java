@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
@@ -53,7 +54,7 @@ final class RpcChannel extends ByteToMessageDecoder {
   private static final int HEARTBEAT_INTERVAL_TICKS = 3;
   private static final int READ_TIMEOUT_TICKS = 12;
 
-  /** Receives the events of one channel on its event loop. */
+  /** Receives the events of one channel on the event loop of its handler. */
   interface Listener {
     void handleAuthenticated();
 
@@ -76,9 +77,10 @@ final class RpcChannel extends ByteToMessageDecoder {
   private int ticksSinceWrite;
   private long previousPendingBytes;
 
-  RpcChannel(Channel channel, RpcSecurity security, boolean isClient, Listener listener) {
+  RpcChannel(
+      Channel channel, EventLoop loop, RpcSecurity security, boolean isClient, Listener listener) {
     this.channel = channel;
-    this.writer = new CoalescingWriter(channel);
+    this.writer = new CoalescingWriter(channel, loop);
     this.handshake = new Handshake(security, isClient);
     this.isClient = isClient;
     this.listener = listener;
@@ -187,8 +189,8 @@ final class RpcChannel extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     var timer =
-        channel
-            .eventLoop()
+        context
+            .executor()
             .scheduleWithFixedDelay(
                 this::checkLiveness, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));
