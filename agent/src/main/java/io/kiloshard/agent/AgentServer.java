@@ -1,6 +1,5 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.standby.ReportPriority;
 import io.kiloshard.agent.activity.ActivityReporter;
 import io.kiloshard.agent.activity.HealthMetrics;
 import io.kiloshard.agent.backup.ArchiveService;
@@ -20,6 +19,7 @@ import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
+import io.kiloshard.agent.standby.ReportPriority;
 import io.kiloshard.agent.stream.ChangeLogService;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
@@ -143,7 +143,7 @@ public final class AgentServer implements AutoCloseable {
     context.addActivationHook(
         runtime -> getLoop(runtime.getEventLoop()).installShard(runtime, witness));
     ReplicatedPrimary.install(context);
- ReportPriority.install(context);
+    ReportPriority.install(context);
     ShardMoves.install(context);
     IndexBuildSweeper.install(context);
     IndexFeed.install(context);

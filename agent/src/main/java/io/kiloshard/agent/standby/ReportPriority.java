@@ -51,7 +51,11 @@ public final class ReportPriority {
             runtime
                 .getAgent()
                 .getControlClient()
-                .call(node.agentAddress().toSocketAddress(), METHOD, new Request(node.name(), pid), Empty.class);
+                .call(
+                    node.agentAddress().toSocketAddress(),
+                    METHOD,
+                    new Request(node.name(), pid),
+                    Empty.class);
           } catch (SqlException e) {
             LOG.debug("Cannot lower the priority of a report on {}: {}", node.name(), e.toString());
           }
@@ -66,7 +70,8 @@ public final class ReportPriority {
         Thread.sleep(IDLE_DURATION);
         // A saturated host leaves no idle CPU time, not even for the backend's exit.
         if (isBackendOfNode(request)
-            && ProcessScheduling.readCpuNanos(request.pid) - startCpuNanos < BOOST_DURATION.toNanos()) {
+            && ProcessScheduling.readCpuNanos(request.pid) - startCpuNanos
+                < BOOST_DURATION.toNanos()) {
           setIdlePriority(request.pid, false);
           Thread.sleep(BOOST_DURATION);
         }

@@ -1,11 +1,11 @@
 package io.kiloshard.agent.standby;
 
-import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.Setting;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class StandbySession {
   private static final long MAX_REPLAY_WAIT_MILLIS = 250;
   private static final long REPORT_MILLIS = 50;
- private static final long REPLAY_POLL_MICROS = 500;
+  private static final long REPLAY_POLL_MICROS = 500;
   private static final long CHECK_INTERVAL_MILLIS = 250;
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -56,7 +56,7 @@ public final class StandbySession {
 
   private final ShardRuntime runtime;
   private final ShardNode node;
- private final Standbys owner;
+  private final Standbys owner;
   private final String id =
       Long.toHexString(Environment.getRandom().nextLong()).toUpperCase(Locale.ROOT);
   private final BackendPool pool;
@@ -76,7 +76,7 @@ public final class StandbySession {
   StandbySession(ShardRuntime runtime, BackendPool primaryPool, ShardNode node, Standbys owner) {
     this.runtime = runtime;
     this.node = node;
- this.owner = owner;
+    this.owner = owner;
     CompletableFuture<BackendConnector> connector =
         CompletableFuture.supplyAsync(
             () -> BackendConnector.ofStandby(runtime, node, this::close, this::checkStartTime),
@@ -157,13 +157,15 @@ public final class StandbySession {
    * backend serves no further query.
    */
   public CompletableFuture<Outcome> runQuery(Backend backend, List<Command> commands) {
-    Runnable lowerPriority = () -> {
-      if (isOpen()) {
-        backend.retire();
-        ReportPriority.requestIdlePriority(runtime, node, backend.getPid());
-      }
-    };
-    Future<?> timer = runtime.getEventLoop().schedule(lowerPriority, REPORT_MILLIS, TimeUnit.MILLISECONDS);
+    Runnable lowerPriority =
+        () -> {
+          if (isOpen()) {
+            backend.retire();
+            ReportPriority.requestIdlePriority(runtime, node, backend.getPid());
+          }
+        };
+    Future<?> timer =
+        runtime.getEventLoop().schedule(lowerPriority, REPORT_MILLIS, TimeUnit.MILLISECONDS);
     return backend.runCancellableExchange(commands).whenComplete((_, _) -> timer.cancel(false));
   }
 

@@ -110,7 +110,9 @@ final class StandbyRead {
     statement.appendStartTimes(commands);
     commands.add(query);
     backend = leased;
-    return snapshot.getSession().runQuery(leased, commands)
+    return snapshot
+        .getSession()
+        .runQuery(leased, commands)
         .thenAccept(
             outcome -> {
               backend = null;

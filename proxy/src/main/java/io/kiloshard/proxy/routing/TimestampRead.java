@@ -92,14 +92,16 @@ final class TimestampRead {
       ReadValidator validator, Round round, int shardId, BucketSet buckets, ShardCall call) {
     Effects effects = call.statement().effects();
     StepKind kind = StepKind.of(call);
-    if (round.key.equals(Round.UNVALIDATED_KEY) || kind == StepKind.INDEPENDENT_READ) {
+    boolean prefersStandby = session.readsFromStandby && suitsStandby(shardId, buckets, call);
+    if (round.key.equals(Round.UNVALIDATED_KEY)
+        || kind == StepKind.INDEPENDENT_READ && !prefersStandby) {
       return null;
     }
     isUnsupported |= kind.writes() || !runsOutsideTransaction(round, call);
     if (scope != null && isUnsupported) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
-    boolean prefersStandby = session.readsFromStandby && suitsStandby(shardId, buckets, call);
+
     // One shard's current state needs no validation, unless a further call follows. A transaction
     // that has written keeps its reads on its own backends for as long as validation accepts them.
     if (scope == null

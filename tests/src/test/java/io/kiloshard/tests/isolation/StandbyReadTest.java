@@ -9,15 +9,15 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static io.kiloshard.tests.isolation.BalanceQueries.assertZeroTotal;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import io.kiloshard.core.cpu.ProcessScheduling;
-import java.nio.file.Path;
-import java.nio.file.Files;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.cpu.ProcessScheduling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -200,7 +200,10 @@ class StandbyReadTest {
       int pid = (int) queryLong(standby, SELECT_REPORT_PID);
       try {
         assumeTrue(ProcessScheduling.canLeaveIdlePolicy(pid));
-        waitUntil("the policy is SCHED_IDLE", () -> Files.readString(Path.of("/proc/" + pid + "/stat")).split(" ", -1)[40].equals("5"));
+        waitUntil(
+            "the policy is SCHED_IDLE",
+            () ->
+                Files.readString(Path.of("/proc/" + pid + "/stat")).split(" ", -1)[40].equals("5"));
       } finally {
         executeSql(standby, "SELECT pg_cancel_backend(" + pid + ")");
       }
