@@ -12,6 +12,7 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
@@ -42,6 +43,12 @@ public final class StandbySession {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final ShardStatement SELECT_START_TIME =
       Command.createStatement("SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())");
+
+  /** Without the check of the connection, a query would outlast its session. */
+  private static final ShardStatement CONFIGURE_BACKEND =
+      Command.createStatement(
+          "SELECT pg_catalog.set_config('client_connection_check_interval', '100ms', false), pg_catalog.set_config('application_name', '%s', false)"
+              .formatted(Replication.READER_APPLICATION_NAME));
 
   /** Has no row unless the standby's last epoch is $1, of a primary that started at $2. */
   private static final ShardStatement SELECT_POSITION =
@@ -204,7 +211,7 @@ public final class StandbySession {
   private CompletableFuture<Backend> checkStartTime(Backend backend) {
     var query = new Command(SELECT_START_TIME);
     return backend
-        .runCommands(List.of(query))
+        .runCommands(List.of(new Command(CONFIGURE_BACKEND), query))
         .handle(
             (_, failure) -> {
               if (failure == null && startTime == null) {

@@ -55,9 +55,6 @@ final class PostgresParameters {
       parameters.put("wal_retrieve_retry_interval", "200ms");
       // A read on a standby finds the subtransactions of the commits that it hides by their time.
       parameters.put("track_commit_timestamp", "on");
-      // A read that blocks replay would delay a promotion, so it moves to the primary instead.
-      parameters.put("max_standby_streaming_delay", "100ms");
-      parameters.put("max_standby_archive_delay", "100ms");
     }
 
     // Statements and parameters can contain credentials.

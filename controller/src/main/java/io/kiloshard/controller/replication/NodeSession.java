@@ -41,7 +41,7 @@ final class NodeSession implements AutoCloseable {
         (CASE WHEN in_recovery THEN least(fork_lsn, pg_last_wal_replay_lsn())
                    ELSE pg_current_wal_flush_lsn() END - '0/0'::pg_lsn)::bigint AS lsn,
              coalesce(pg_last_wal_replay_lsn() - '0/0'::pg_lsn, 0)::bigint AS replay_lsn,
-             replay_idle, waiting_count, working_count,
+             replay_idle, replay_blocked, waiting_count, working_count,
              current_setting('primary_conninfo') AS upstream,
              current_setting('synchronous_standby_names') AS required_standbys,
              ARRAY(SELECT ARRAY[application_name, (flush_lsn - '0/0'::pg_lsn)::text]
@@ -51,7 +51,11 @@ final class NodeSession implements AutoCloseable {
               nullif(current_setting(?, true), '')::pg_lsn AS fork_lsn,
                      EXISTS (SELECT FROM pg_stat_get_activity(NULL)
                               WHERE wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
-                       AS replay_idle
+                       AS replay_idle,
+                     EXISTS (SELECT FROM pg_stat_get_activity(NULL)
+                              WHERE backend_type = 'startup'
+                                AND (wait_event_type IN ('Lock', 'BufferPin') OR wait_event ^@ 'RecoveryConflict'))
+                       AS replay_blocked
               OFFSET 0) AS read_before_lsn,
              (SELECT count(*) FILTER (WHERE wait_event = 'SyncRep') AS waiting_count,
                      count(*) FILTER (WHERE coalesce(wait_event_type, 'CPU') IN ('CPU', 'IO', 'LWLock'))
@@ -60,6 +64,13 @@ final class NodeSession implements AutoCloseable {
                WHERE backend_type = 'client backend' AND state = 'active' AND pid <> pg_backend_pid()
                  AND strpos(query, 'kiloshard.lease') = 0) AS backends
       """;
+
+  private static final String TERMINATE_READERS =
+      "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE application_name = "
+          + SqlText.quoteLiteral(Replication.READER_APPLICATION_NAME);
+
+  /** Replay that readers block in this many probes in a row falls behind, even if it advances. */
+  private static final int MAX_BLOCKED_PROBE_COUNT = 5;
 
   private static final String SELECT_HISTORY =
       """
@@ -86,6 +97,7 @@ final class NodeSession implements AutoCloseable {
   private boolean forked;
   private long replayLsn = -1;
   private long replayedSinceMillis;
+  private int blockedProbeCount;
   private volatile boolean closed;
 
   /** Takes {@code connection} over, and waits until every other controller session has ended. */
@@ -113,6 +125,7 @@ final class NodeSession implements AutoCloseable {
       ResultSet row = query.executeQuery();
       row.next();
       long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+      unblockReplay(row.getBoolean("replay_blocked"), replayLsn != row.getLong("replay_lsn"));
       if (replayLsn != row.getLong("replay_lsn")) {
         replayLsn = row.getLong("replay_lsn");
         replayedSinceMillis = nowMillis;
@@ -276,6 +289,17 @@ final class NodeSession implements AutoCloseable {
       executeStatement(sql);
     } catch (SQLException e) {
       throw closeAfterFailure(e);
+    }
+  }
+
+  /**
+   * Ends clients' reads that block replay, and so would delay a promotion. A short {@code
+   * max_standby_streaming_delay} would also cancel this session's queries on a lagging standby.
+   */
+  private void unblockReplay(boolean isBlocked, boolean hasAdvanced) throws SQLException {
+    blockedProbeCount = isBlocked ? blockedProbeCount + 1 : 0;
+    if (blockedProbeCount >= (hasAdvanced ? MAX_BLOCKED_PROBE_COUNT : 2)) {
+      queryLong(TERMINATE_READERS);
     }
   }
 

@@ -69,6 +69,11 @@ public final class Replication {
   /** In the data directory. PostgreSQL's account may be unable to read the configured file. */
   public static final String CA_FILE = "replication-ca.crt";
 
+  /**
+   * Of an agent's backends on a standby. Its prefix makes a new epoch end them after a promotion.
+   */
+  public static final String READER_APPLICATION_NAME = "kiloshard-agent standby read";
+
   public static final String SLOT_PREFIX = "standby_";
 
   /** Starts the name of the logical slot that feeds a shard's change log, on each of its nodes. */

@@ -150,8 +150,10 @@ class StandbyReadTest {
     try (Connection connection = bank.openConnection(0)) {
       executeSql(connection, "ALTER TABLE accounts ADD COLUMN note text");
     }
-    report.get();
-    waitUntilReportEnds(findStandbyName());
+    waitUntilReplayed();
+    finishReport(report);
+    // PostgreSQL itself would have ended the report after 30 s.
+    assertThat(cluster.readLog(findStandbyName())).doesNotContain("due to conflict with recovery");
   }
 
   @Test
@@ -164,8 +166,13 @@ class StandbyReadTest {
   @Test
   void failoverEndsNoReport() throws Exception {
     Future<?> report = startEndlessReport();
-    cluster.killNode(getFirstShard().get("primary").asText());
-    report.get();
+    String primaryName = getFirstShard().get("primary").asText();
+    cluster.crashNode(primaryName);
+    try {
+      report.get();
+    } finally {
+      cluster.startNode(primaryName);
+    }
   }
 
   @Test
@@ -177,20 +184,12 @@ class StandbyReadTest {
       long pid = queryLong(standby, SELECT_REPORT_PID);
       // The report pins a page of the other table.
       executeSql(connection, "DELETE FROM savings", "VACUUM (TRUNCATE false) savings");
-      try (Connection primary =
-          cluster.openShardConnection(getFirstShard().get("primary").asText())) {
-        String lsn = queryString(primary, "SELECT pg_current_wal_insert_lsn()");
-        waitUntil(
-            "the standby has replayed VACUUM",
-            () ->
-                queryString(standby, "SELECT pg_last_wal_replay_lsn() >= ?::pg_lsn", lsn)
-                    .equals("t"));
-      }
+      waitUntilReplayed();
       assertThat(queryRows(standby, SELECT_REPORT_PID))
           .containsExactly(List.of(Long.toString(pid)));
-      executeSql(standby, "SELECT pg_cancel_backend(" + pid + ")");
+    } finally {
+      finishReport(report);
     }
-    report.get();
   }
 
   @Test
@@ -205,10 +204,9 @@ class StandbyReadTest {
             () ->
                 Files.readString(Path.of("/proc/" + pid + "/stat")).split(" ", -1)[40].equals("5"));
       } finally {
-        executeSql(standby, "SELECT pg_cancel_backend(" + pid + ")");
+        finishReport(report);
       }
     }
-    report.get();
   }
 
   @Test
@@ -315,6 +313,32 @@ class StandbyReadTest {
           });
     }
     return report.get();
+  }
+
+  /** Each cancellation on the standby makes the primary run the report. */
+  private static void finishReport(Future<?> report) throws Exception {
+    try (Connection standby = cluster.openShardConnection(findStandbyName())) {
+      waitUntil(
+          "the report has ended",
+          () -> {
+            executeSql(
+                standby, SELECT_REPORT_PID.replace("SELECT pid", "SELECT pg_cancel_backend(pid)"));
+            return report.isDone();
+          });
+    }
+    report.get();
+  }
+
+  private static void waitUntilReplayed() throws SQLException {
+    try (Connection primary = cluster.openShardConnection(getFirstShard().get("primary").asText());
+        Connection standby = cluster.openShardConnection(findStandbyName())) {
+      String lsn = queryString(primary, "SELECT pg_current_wal_insert_lsn()");
+      waitUntil(
+          "the standby has replayed " + lsn,
+          () ->
+              queryString(standby, "SELECT pg_last_wal_replay_lsn() >= ?::pg_lsn", lsn)
+                  .equals("t"));
+    }
   }
 
   private static void waitUntilReportEnds(String standbyName) throws SQLException {
