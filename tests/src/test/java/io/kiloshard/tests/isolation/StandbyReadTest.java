@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** {@code kiloshard.read_from = 'standby'} gives the primary's answers. */
 class StandbyReadTest {
-  private static final int SHARD_COUNT = 2;
+  private static final int SHARD_COUNT = 3;
   private static final String USE_STANDBY = "SET kiloshard.read_from = 'standby'";
   private static final String SELECT_TOTAL = "SELECT sum(balance) FROM accounts";
   private static final String SELECT_REPORT_PID =
