@@ -4,7 +4,8 @@ package io.kiloshard.agent.cache;
  * How a cache sizes and refreshes its listings. See journal/shared-page-cache.md.
  *
  * @param minRowCount the rows that a listing holds even if its pages need fewer
- * @param maxRowCount the rows that a listing may accumulate while inserts push its cursors deeper
+ * @param maxRowCount the rows that a refresh may keep for cursors that inserts push deeper. See
+ *     {@link ListingDepth} for the rows beyond them
  * @param maxRefillCount the listings that may be read from all shards at once
  * @param isShared whether all pages of a listing come to this agent. It then runs one refresh at a
  *     time and leaves most uncached pages to the proxies, because writes on all shards wait for it
