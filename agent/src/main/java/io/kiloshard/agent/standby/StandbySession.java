@@ -1,5 +1,6 @@
 package io.kiloshard.agent.standby;
 
+import java.util.LinkedHashSet;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
@@ -69,7 +70,7 @@ public final class StandbySession {
   private final BackendPool pool;
   private final CompletableFuture<Parameters> primaryIdentity;
   private final Future<?> checkTimer;
-  private final Set<CompletableFuture<?>> pendingFutures = new HashSet<>();
+  private final Set<CompletableFuture<?>> pendingFutures = new LinkedHashSet<>();
   private final List<ReplayWaiter> replayWaiters = new ArrayList<>();
   private @Nullable String startTime;
   private @Nullable SqlException closeError;
@@ -177,7 +178,8 @@ public final class StandbySession {
   }
 
   /** Makes {@code future} fail if the session closes first. */
-  private <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
+  @SuppressWarnings("CollectionUndefinedEquality") // A future is compared by identity.
+ private <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
     if (closeError != null) {
       future.completeExceptionally(closeError);
     }

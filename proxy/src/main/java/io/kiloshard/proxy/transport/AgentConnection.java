@@ -86,7 +86,8 @@ final class AgentConnection {
    * Makes {@code reply} a refusal if the agent turns silent first, so that the caller can ask
    * another shard. If it is silent already, the caller had no other.
    */
-  CompletableFuture<ShardReply> abandonOnSilence(CompletableFuture<ShardReply> reply) {
+  @SuppressWarnings("CollectionUndefinedEquality") // A future is compared by identity.
+ CompletableFuture<ShardReply> abandonOnSilence(CompletableFuture<ShardReply> reply) {
     CompletableFuture<ShardReply> result = reply.copy();
     if (!isSilent()) {
       abandonableReplies.add(result);
