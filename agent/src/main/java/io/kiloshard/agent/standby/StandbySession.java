@@ -1,6 +1,5 @@
 package io.kiloshard.agent.standby;
 
-import java.util.LinkedHashSet;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
@@ -19,7 +18,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -179,7 +178,7 @@ public final class StandbySession {
 
   /** Makes {@code future} fail if the session closes first. */
   @SuppressWarnings("CollectionUndefinedEquality") // A future is compared by identity.
- private <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
+  private <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
     if (closeError != null) {
       future.completeExceptionally(closeError);
     }

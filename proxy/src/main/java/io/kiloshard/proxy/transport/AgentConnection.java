@@ -87,7 +87,7 @@ final class AgentConnection {
    * another shard. If it is silent already, the caller had no other.
    */
   @SuppressWarnings("CollectionUndefinedEquality") // A future is compared by identity.
- CompletableFuture<ShardReply> abandonOnSilence(CompletableFuture<ShardReply> reply) {
+  CompletableFuture<ShardReply> abandonOnSilence(CompletableFuture<ShardReply> reply) {
     CompletableFuture<ShardReply> result = reply.copy();
     if (!isSilent()) {
       abandonableReplies.add(result);
