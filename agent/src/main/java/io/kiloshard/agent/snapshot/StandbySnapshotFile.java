@@ -32,8 +32,18 @@ final class StandbySnapshotFile {
   /** Excludes a promoted server. With {@code sof:1}, the list of IDs is incomplete or absent. */
   private static final Pattern EXPORT =
       Pattern.compile(
-          "(?<header>vxid:\\d+/\\d+\npid:\\d+\ndbid:\\d+\niso:1\nro:1)\nxmin:(?<xmin>\\d+)\nxmax:(?<xmax>\\d+)\n"
-              + "xcnt:0\nsof:(?<overflow>[01])\n(sxcnt:\\d+\n)?(?<xids>[sxp:\\d\n]*)rec:1\n");
+          """
+          (?<header>vxid:\\d+/\\d+
+          pid:\\d+
+          dbid:\\d+
+          iso:1
+          ro:1)
+          xmin:(?<xmin>\\d+)
+          xmax:(?<xmax>\\d+)
+          xcnt:0
+          sof:(?<overflow>[01])
+          (sxcnt:\\d+\\n)?(?<xids>[sxp:\\d\\n]*)rec:1
+          """);
 
   final long xmin;
   final long xmax;
