@@ -53,6 +53,8 @@ final class PostgresParameters {
       parameters.put("wal_keep_size", "64MB");
       // A standby notices its promotion and a new primary only between retries.
       parameters.put("wal_retrieve_retry_interval", "200ms");
+      // A read on a standby finds the subtransactions of the commits that it hides by their time.
+      parameters.put("track_commit_timestamp", "on");
     }
 
     // Statements and parameters can contain credentials.
