@@ -59,7 +59,7 @@ A write waits for its flushes, and for the agent that caches its merchant's list
 ## What stands in the way
 
 More load made it slower. With 14,400 connections the rate fell to 155,000 ops/s, where the code before the correctness fixes had reached 312,000. There was no error, but the median write took 148 ms.
-The proxies took about 200 [cuts](../docs/isolation.md#cuts) a second, and each holds the commits of `orders` on all shards for a round trip to the slowest.
+The proxies took about 200 [cuts](../docs/fences-and-cuts.md#cuts) a second, and each holds the commits of `orders` on all shards for a round trip to the slowest.
 The growth stalled with 100 to 200 cuts a second, from before its first DDL statement.
 
 A second cluster, on slower VMs, ran a build with counters and switches. With 14,400 connections, 20 s each, in this order:
