@@ -47,6 +47,7 @@ public final class ShardConnection {
 
   private final RpcConnection connection;
   private final ClusterClock clock;
+  private final StatementCoalescer coalescer;
   private final ShardRequestCodec codec = new ShardRequestCodec();
 
   /** The large requests and their successors that are not completely written, oldest first. */
@@ -58,6 +59,7 @@ public final class ShardConnection {
   public ShardConnection(RpcConnection connection, ClusterClock clock) {
     this.connection = connection;
     this.clock = clock;
+    coalescer = new StatementCoalescer(connection.getEventLoop(), this::transmitRequest);
   }
 
   /**
@@ -65,6 +67,10 @@ public final class ShardConnection {
    * class 53 error, and a lost reply a class 08 error. Only new work is refused under overload.
    */
   public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
+    return coalescer.sendRequest(request);
+  }
+
+  private CompletableFuture<ShardReply> transmitRequest(ShardRequest request) {
     if (connection.isCongested() && startsWork(request)) {
       return CompletableFuture.completedFuture(
           new ShardReply.Failed(
@@ -157,6 +163,7 @@ public final class ShardConnection {
 
   /** Completes once the newest commit that the reply can reveal is in the past. */
   private CompletableFuture<ShardReply> receiveReply(ShardRequest request, ByteBuf payload) {
+    coalescer.setAgentBusy(payload.readBoolean());
     long delayNanos = ReplyWait.readFrom(payload).computeDelayNanos(clock);
     // The agent has chosen the commits of such a page by a start time that was wrong.
     ShardReply reply =

@@ -16,6 +16,12 @@ public final class StatementProfile {
   /** A statement that runs longer leaves its batch. */
   public static final long BATCH_TIMEOUT_MILLIS = 50;
 
+  /** One batch timeout in this many executions is taken for a stall of the host. */
+  private static final int TIMEOUT_WEIGHT = 64;
+
+  /** A stall ends all running batches at once. */
+  private static final int MAX_TIMEOUT_CREDIT = 12 * TIMEOUT_WEIGHT;
+
   /** A write gets a savepoint while more than one execution in this many violates a constraint. */
   private static final int VIOLATION_WEIGHT = 64;
 
@@ -52,6 +58,9 @@ public final class StatementProfile {
 
   /** The slow executions since the statement last ran alone and was fast. */
   private int slowCount;
+
+  /** Rises by one with each execution in a batch, and falls with each tolerated timeout. */
+  private int timeoutCredit;
 
   /** Rises with each constraint violation, and falls by one with each success. */
   private int violationScore;
@@ -116,8 +125,16 @@ public final class StatementProfile {
     }
   }
 
+  public void recordBatchedRun() {
+    timeoutCredit = Math.min(timeoutCredit + 1, MAX_TIMEOUT_CREDIT);
+  }
+
   public void recordBatchTimeout() {
-    slowCount = Math.min(slowCount + 1, 2);
+    if (timeoutCredit >= TIMEOUT_WEIGHT) {
+      timeoutCredit -= TIMEOUT_WEIGHT;
+    } else {
+      slowCount = Math.min(slowCount + 1, 2);
+    }
   }
 
   public void recordIsolatedRun(long durationNanos) {

@@ -320,6 +320,7 @@ final class Batch {
   }
 
   private ShardReply createReply(int index) {
+    statements.get(index).profile.recordBatchedRun();
     Command command = commands.get(commandIndexes[index]);
     if (!command.hasOverflowed()) {
       return index < readCount

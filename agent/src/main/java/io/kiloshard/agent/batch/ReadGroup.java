@@ -75,6 +75,7 @@ record ReadGroup(CombinationPolicy policy, List<PendingStatement> reads, Command
     }
     for (int index = 0; index < results.length; index++) {
       RowBatch rows = results[index];
+      reads.get(index).profile.recordBatchedRun();
       reads
           .get(index)
           .completeWithReply(

@@ -322,7 +322,12 @@ final class StatementBatcher {
       }
     }
     blocked.reversed().forEach(queue::addFirst);
-    nextBatchLimit = shard.sizer().getBatchSize();
+    // Small batches keep the latency low only while the queue is short.
+    nextBatchLimit =
+        Math.clamp(
+            queue.size() / shard.sizer().getConcurrency(),
+            shard.sizer().getBatchSize(),
+            BatchSizer.MAX_BATCH_SIZE);
     if (isDiskBound) {
       reads.forEach(read -> recentReads.recordRead(read.request.call()));
     }

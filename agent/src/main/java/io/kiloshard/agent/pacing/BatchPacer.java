@@ -42,6 +42,9 @@ public final class BatchPacer {
 
   private static final double MANY_SENDERS_FULL_EXCESS = 0.2;
 
+  /** Senders that coalesce their requests are absent from some samples. */
+  private static final int COALESCING_SAMPLE_COUNT = 20;
+
   private static final double BUSY_UTILIZATION = 0.5;
 
   /** The statements of a shard in one sample from which reports yield. They alone cause fewer. */
@@ -76,6 +79,7 @@ public final class BatchPacer {
   private double averageSampleCount;
   private long sampleIndex;
   private int senderCount;
+  private long coalescingEndIndex;
   private long intervalNanos;
   private long cycleStartNanos;
 
@@ -89,6 +93,11 @@ public final class BatchPacer {
   /** Whether saving CPU time matters more than latency. */
   public boolean isHostBusy() {
     return averageUtilization > BUSY_UTILIZATION;
+  }
+
+  /** Whether the senders should save packets while their requests queue. */
+  public boolean needsCoalescing() {
+    return sampleIndex < coalescingEndIndex && averageUtilization > targetUtilization;
   }
 
   /** Returns the action that one connection runs for each of its requests. */
@@ -158,6 +167,7 @@ public final class BatchPacer {
             / averageSampleCount;
     double allowedNanos = (averagePendingCount - UNPACED_COUNT) * STATEMENT_COST_NANOS;
     if (senderCount >= MANY_SENDERS_COUNT) {
+      coalescingEndIndex = sampleIndex + COALESCING_SAMPLE_COUNT;
       double share = (averageUtilization - targetUtilization) / MANY_SENDERS_FULL_EXCESS;
       allowedNanos = Math.max(allowedNanos, Math.min(share, 1) * MANY_SENDERS_INTERVAL_NANOS);
     }

@@ -60,6 +60,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private final PageService pages;
   private final SharedPageLoop sharedPages;
   private final ChangePublisher publisher;
+  private final BatchPacer pacer;
   private final Runnable senderCounter;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
@@ -74,6 +75,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
       ChangePublisher publisher,
       BatchPacer pacer,
       RpcPeer peer) {
+    this.pacer = pacer;
     senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;
@@ -119,6 +121,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
             peer.sendUnorderedReply(
                 requestId,
                 output -> {
+                  output.writeBoolean(pacer.needsCoalescing());
                   clock.computeReplyWait(revealedTimestamp).writeTo(output);
                   ShardReplyCodec.encodeReply(output, reply);
                 });

@@ -35,11 +35,14 @@ class BatchPacerTest {
     senders = Stream.generate(pacer::createSenderCounter).limit(300).toList();
 
     assertThat(recordSamples(0.6, 10)).isZero();
+    assertThat(pacer.needsCoalescing()).isFalse();
     assertThat(recordSamples(0.8, 10)).isCloseTo(500_000, withinPercentage(2));
     assertThat(recordSamples(1, 10)).isEqualTo(1_000_000);
+    assertThat(pacer.needsCoalescing()).isTrue();
 
     senders = Collections.nCopies(300, senders.getFirst());
     assertThat(recordSamples(1, 10)).isZero();
+    assertThat(pacer.needsCoalescing()).isFalse();
   }
 
   @Test

@@ -264,7 +264,7 @@ class ShardClientTest {
     peer.sendReply(
         requestId,
         output -> {
-          ReplyWait.NONE.writeTo(output);
+          ReplyWait.NONE.writeTo(output.writeBoolean(false));
           ShardReplyCodec.encodeReply(output, AgentConnection.UNREACHABLE);
         });
   }
