@@ -12,6 +12,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.move.CancelMoves;
 import io.kiloshard.core.move.StartMove;
+import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.Empty;
@@ -80,6 +81,8 @@ public final class ShardMoves {
             MovePeers.GET_STREAM_COUNT,
             MovePeers.GetStreamCount.class,
             request -> scheduler.getStreamsPerImport(request.baselineLateShare()))
+        .registerMethod(
+            PlacementPlan.STREAM_COUNT_METHOD, Empty.class, _ -> scheduler.getStreamsPerExport())
         .registerMethod(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,
