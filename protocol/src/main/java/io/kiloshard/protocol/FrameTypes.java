@@ -7,7 +7,8 @@ public final class FrameTypes {
 
   /**
    * A shard request after the int64 {@code latest} of the proxy's clock. Its reply begins with a
-   * byte that is 1 if the agent asks for {@link StatementCoalescer coalescing}, and a {@link io.kiloshard.core.clock.ReplyWait}.
+   * byte that is 1 if the agent asks for {@link StatementCoalescer coalescing}, and a {@link
+   * io.kiloshard.core.clock.ReplyWait}.
    */
   public static final byte PROXY_REQUEST = 29;
 
