@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -38,8 +37,6 @@ public final class BackendPool {
   /** Left for moves, recovery and operators. */
   private static final int CONTROL_CONNECTION_PERCENT = 20;
 
-  private static final int MAX_SHARED_COUNT = 24;
-  private static final int MAX_RESERVED_COUNT = 8;
   private static final int MAX_CONCURRENT_CONNECTS = 4;
   private static final int MAX_EXCLUSIVE_SESSION_COUNT = 10_000;
 
@@ -86,7 +83,9 @@ public final class BackendPool {
      */
     SESSION_LOCK,
     /** As {@link #EXCLUSIVE}, with whose leases it is counted, for an autocommit report. */
-    REPORT;
+    REPORT,
+    /** As {@link #SHARED}, beyond its limit, for reads from disk. See {@link #hasSpareBackend}. */
+    SPARE;
 
     /**
      * Returns the purpose for a write of a transaction that uses {@code otherShardCount} other
@@ -132,26 +131,7 @@ public final class BackendPool {
     this.connector = connector;
     this.pinner = pinner;
     maxOpenCount = maxConnections * (100 - CONTROL_CONNECTION_PERCENT) / 100;
-    int reservedCount = Math.min(MAX_RESERVED_COUNT, maxOpenCount / 8);
-    int sharedCount = Math.min(MAX_SHARED_COUNT, maxOpenCount / 4);
-    int exclusiveCount = maxOpenCount - reservedCount - sharedCount;
-    // Batches rarely need half of their limit, and can wait for each other.
-    int extraCount = sharedCount / 2;
-    var transactionCount = new AtomicInteger();
-    quotas =
-        new Quota[] {
-          new Quota(reservedCount, new AtomicInteger()),
-          new Quota(sharedCount, new AtomicInteger()),
-          new Quota(exclusiveCount + extraCount, transactionCount),
-          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 5, 6), transactionCount),
-          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 4, 6), transactionCount),
-          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
-          new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
-          new Quota(exclusiveCount, transactionCount),
-          new Quota(exclusiveCount, transactionCount),
-          new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount * 9 / 10)),
-          new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6))
-        };
+    quotas = Quota.createQuotas(maxOpenCount);
   }
 
   /** Leases a backend that has {@code settings}. Failing the future withdraws the request. */
@@ -255,6 +235,12 @@ public final class BackendPool {
             quota.waiters.size(), nowNanos - oldest.startNanos());
   }
 
+  /** Whether a {@link Purpose#SPARE} lease would neither wait for others nor delay them. */
+  public boolean hasSpareBackend() {
+    Quota quota = quotas[Purpose.SPARE.ordinal()];
+    return openBackends.size() - idleBackends.size() + quota.waiters.size() < quota.limit;
+  }
+
   public boolean isExhausted(Purpose purpose) {
     return quotas[purpose.ordinal()].isExhausted();
   }
@@ -281,7 +267,7 @@ public final class BackendPool {
             profile ->
                 !profile.statements().isEmpty()
                     && !profile.user().equals(ClusterConfig.SUPERUSER_NAME))
-        .limit(MAX_SHARED_COUNT)
+        .limit(Quota.MAX_SHARED_COUNT)
         .toList();
   }
 

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The leases and the waiters of one {@link BackendPool.Purpose}. Confined to the event loop. */
 final class Quota {
+  static final int MAX_SHARED_COUNT = 24;
+
+  private static final int MAX_RESERVED_COUNT = 8;
+
   /** The first waiter is served after this many leases of later ones, whatever its group holds. */
   private static final int MAX_OVERTAKE_COUNT = 32;
 
@@ -49,6 +53,30 @@ final class Quota {
     this.limit = limit;
     this.sharedCount = sharedCount;
     this.ownLimit = ownLimit;
+  }
+
+  /** Returns the quota of each {@link BackendPool.Purpose}, in their order. */
+  static Quota[] createQuotas(int maxOpenCount) {
+    int reservedCount = Math.min(MAX_RESERVED_COUNT, maxOpenCount / 8);
+    int sharedCount = Math.min(MAX_SHARED_COUNT, maxOpenCount / 4);
+    int exclusiveCount = maxOpenCount - reservedCount - sharedCount;
+    // Batches rarely need half of their limit, and can wait for each other.
+    int extraCount = sharedCount / 2;
+    var transactionCount = new AtomicInteger();
+    return new Quota[] {
+          new Quota(reservedCount, new AtomicInteger()),
+          new Quota(sharedCount, new AtomicInteger()),
+          new Quota(exclusiveCount + extraCount, transactionCount),
+          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 5, 6), transactionCount),
+          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 4, 6), transactionCount),
+          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
+          new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
+          new Quota(exclusiveCount, transactionCount),
+          new Quota(exclusiveCount, transactionCount),
+          new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount * 9 / 10)),
+          new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6)),
+ new Quota(maxOpenCount * 3 / 5, new AtomicInteger())
+        };
   }
 
   /** Returns the waiter whose turn it is. There must be one. */
