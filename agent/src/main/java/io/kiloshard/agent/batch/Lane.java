@@ -7,27 +7,35 @@ package io.kiloshard.agent.batch;
  */
 enum Lane {
   /** All reads, or on a disk-bound shard the {@link RecentReads}. */
-  CACHED_READS(4),
+  CACHED_READS(4, 4),
 
   /** The other reads of a disk-bound shard. */
-  DISK_READS(12),
+  DISK_READS(12, 32),
 
-  WRITES(6);
+  WRITES(6, 12);
 
   /** A longer queue gets larger batches, which take about as long as their statements waited. */
   private static final int MAX_SPREAD_BATCH_SIZE = 16;
 
-  /** Those of the last two leave backends for the first, with the default connection limit. */
-  final int diskBoundConcurrency;
+  private final int minConcurrency;
 
-  Lane(int diskBoundConcurrency) {
-    this.diskBoundConcurrency = diskBoundConcurrency;
+  /** The shards of an agent divide this, since they usually share a disk. */
+  private final int hostConcurrency;
+
+  Lane(int minConcurrency, int hostConcurrency) {
+    this.minConcurrency = minConcurrency;
+    this.hostConcurrency = hostConcurrency;
   }
 
-  /** Returns how many of {@code queuedCount} statements one batch of a disk-bound shard takes. */
-  int computeDiskBoundSize(int queuedCount) {
+  /** Returns how many batches may run at once on one of an agent's {@code shardCount} shards. */
+  int computeDiskBoundConcurrency(int shardCount) {
+    return Math.max(minConcurrency, hostConcurrency / Math.max(1, shardCount));
+  }
+
+  /** Returns how many of {@code queuedCount} statements one of {@code concurrency} batches takes. */
+  int computeDiskBoundSize(int queuedCount, int concurrency) {
     return this == CACHED_READS
         ? queuedCount
-        : Math.min(Math.ceilDiv(queuedCount, diskBoundConcurrency), MAX_SPREAD_BATCH_SIZE);
+        : Math.min(Math.ceilDiv(queuedCount, concurrency), MAX_SPREAD_BATCH_SIZE);
   }
 }

@@ -149,8 +149,7 @@ final class StatementBatcher {
 
   private void scheduleDispatch(long nowNanos) {
     boolean isDiskBound = shard.sizer().isDiskBound();
-    int concurrency = isDiskBound ? lane.diskBoundConcurrency : shard.sizer().getConcurrency();
-    if (dispatchPending || queue.isEmpty() || runningCount >= concurrency) {
+    if (dispatchPending || queue.isEmpty() || runningCount >= computeConcurrency()) {
       return;
     }
     long deadlineNanos =
@@ -167,6 +166,12 @@ final class StatementBatcher {
     } else if (timer == null || deadlineNanos - timerDeadlineNanos < 0) {
       setTimer(deadlineNanos);
     }
+  }
+
+  private int computeConcurrency() {
+    return shard.sizer().isDiskBound()
+        ? lane.computeDiskBoundConcurrency(shard.runtime().getAgent().countShards())
+        : shard.sizer().getConcurrency();
   }
 
   private long findDueNanos() {
@@ -209,10 +214,14 @@ final class StatementBatcher {
     if (!shard.runtime().isOpen()) {
       return;
     }
+    BackendPool.Purpose purpose =
+        lane == Lane.DISK_READS && shard.pool().hasSpareBackend()
+            ? BackendPool.Purpose.SPARE
+            : BackendPool.Purpose.SHARED;
     shard.restartOnFailure(
         shard
             .pool()
-            .acquireBackend(BackendPool.Purpose.SHARED, settings)
+            .acquireBackend(purpose, settings)
             .handle(
                 (backend, failure) -> {
                   if (failure == null) {
@@ -220,7 +229,7 @@ final class StatementBatcher {
                     // never batched.
                     shard
                         .barrier()
-                        .runWhenLowered(CatalogBarrier.Scope.SCHEMA, () -> sendBatch(backend));
+                        .runWhenLowered(CatalogBarrier.Scope.SCHEMA, () -> sendBatch(purpose, backend));
                   } else {
                     failQueue(SqlException.from(failure));
                   }
@@ -235,9 +244,9 @@ final class StatementBatcher {
     }
   }
 
-  private void sendBatch(Backend backend) {
+  private void sendBatch(BackendPool.Purpose purpose, Backend backend) {
     if (backend.isRetired()) {
-      shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+      shard.pool().releaseBackend(purpose, backend);
       acquireBackend();
       return;
     }
@@ -246,7 +255,7 @@ final class StatementBatcher {
     Batch batch = takeBatch();
     hasMultiRoundRequest &= !queue.isEmpty();
     if (batch.isEmpty()) {
-      shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+      shard.pool().releaseBackend(purpose, backend);
       return;
     }
     BucketSet writtenBuckets = batch.getWrittenBuckets();
@@ -267,7 +276,7 @@ final class StatementBatcher {
                   overloadDetector.recordCompletion(queue.size(), sendNanos + lastDurationNanos);
                   busyBuckets =
                       runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);
-                  shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+                  shard.pool().releaseBackend(purpose, backend);
                   // The writes end or return to a queue within this task.
                   batch.setWritesMayBeVisible(false);
                   List<PendingStatement> groupRetries =
@@ -300,7 +309,7 @@ final class StatementBatcher {
     boolean isDiskBound = shard.sizer().isDiskBound();
     int sizeLimit =
         isDiskBound
-            ? Math.min(nextBatchLimit, lane.computeDiskBoundSize(queue.size()))
+            ? Math.min(nextBatchLimit, lane.computeDiskBoundSize(queue.size(), computeConcurrency()))
             : nextBatchLimit;
     while (reads.size() + writes.size() < sizeLimit
         && blocked.size() < 4 * BatchSizer.MAX_BATCH_SIZE
