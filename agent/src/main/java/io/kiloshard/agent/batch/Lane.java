@@ -12,6 +12,9 @@ enum Lane {
   /** The other reads of a disk-bound shard. */
   DISK_READS(12, 32),
 
+  /** The page cache's queries, while the other reads have a backlog. */
+  LISTING_READS(2, 2),
+
   WRITES(6, 12);
 
   /** A longer queue gets larger batches, which take about as long as their statements waited. */
