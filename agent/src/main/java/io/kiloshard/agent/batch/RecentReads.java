@@ -9,8 +9,11 @@ import java.util.zip.CRC32C;
  * run with the same arguments. A wrong prediction costs only time. Confined to the event loop.
  */
 final class RecentReads {
-  /** At ten pages each, these reads need about 300 MB of the shard's memory. */
-  static final int MAX_READ_COUNT = 4096;
+  /** Memory is about four times {@code shared_buffers}, and a read fills about eight pages of it. */
+  private static final int BUFFER_BYTES_PER_READ = 2 * 8192;
+
+  /** These take about 2 MB of the heap. */
+  private static final int MAX_READ_COUNT = 32_768;
 
   /** The most recent read is last. */
   private final LinkedHashSet<Integer> hashes = new LinkedHashSet<>();
@@ -19,9 +22,9 @@ final class RecentReads {
     return hashes.contains(computeHash(call));
   }
 
-  void recordRead(ShardCall call) {
+  void recordRead(ShardCall call, long sharedBufferBytes) {
     hashes.addLast(computeHash(call));
-    if (hashes.size() > MAX_READ_COUNT) {
+    if (hashes.size() > Math.min(sharedBufferBytes / BUFFER_BYTES_PER_READ, MAX_READ_COUNT)) {
       hashes.removeFirst();
     }
   }

@@ -338,7 +338,7 @@ final class StatementBatcher {
     blocked.reversed().forEach(queue::addFirst);
     nextBatchLimit = shard.sizer().getBatchSize();
     if (isDiskBound) {
-      reads.forEach(read -> recentReads.recordRead(read.request.call()));
+      reads.forEach(read -> recentReads.recordRead(read.request.call(), shard.sizer().getSharedBufferBytes()));
     }
     // Combined reads from disk would share one statement timeout.
     return new Batch(reads, writes, /* combinesReads= */ lane != Lane.DISK_READS);

@@ -3,6 +3,7 @@ package io.kiloshard.agent.pacing;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.postgres.Queries;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class BatchSizer {
 
   private volatile int batchSize = MAX_BATCH_SIZE;
   private volatile boolean isDiskBound;
+  private volatile long sharedBufferBytes;
   private @Nullable BlockReads previousReads;
   private long previousStatementCount;
   private boolean hadDiskBoundSample;
@@ -41,6 +43,11 @@ public final class BatchSizer {
         () -> {
           long statementCount = metrics.getStatementCount();
           if (statementCount > sizer.previousStatementCount) {
+            if (sizer.sharedBufferBytes == 0) {
+              String sql = "SELECT pg_size_bytes(current_setting('shared_buffers'))";
+              sizer.sharedBufferBytes =
+                  runtime.withConnection(connection -> Queries.queryValue(connection, Long.class, sql));
+            }
             sizer.recordSample(runtime.withConnection(BlockReads::queryStatistics), statementCount);
           }
         };
@@ -63,6 +70,11 @@ public final class BatchSizer {
   /** Whether a statement's reads from disk cost more than a batch of its own. */
   public boolean isDiskBound() {
     return isDiskBound;
+  }
+
+  /** Is known once the shard is disk-bound. */
+  public long getSharedBufferBytes() {
+    return sharedBufferBytes;
   }
 
   /** A disk-bound shard has the maximum, because its queues size their batches by their length. */
