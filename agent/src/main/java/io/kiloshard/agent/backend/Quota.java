@@ -64,19 +64,19 @@ final class Quota {
     int extraCount = sharedCount / 2;
     var transactionCount = new AtomicInteger();
     return new Quota[] {
-          new Quota(reservedCount, new AtomicInteger()),
-          new Quota(sharedCount, new AtomicInteger()),
-          new Quota(exclusiveCount + extraCount, transactionCount),
-          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 5, 6), transactionCount),
-          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 4, 6), transactionCount),
-          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
-          new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
-          new Quota(exclusiveCount, transactionCount),
-          new Quota(exclusiveCount, transactionCount),
-          new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount * 9 / 10)),
-          new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6)),
- new Quota(maxOpenCount * 3 / 5, new AtomicInteger())
-        };
+      new Quota(reservedCount, new AtomicInteger()),
+      new Quota(sharedCount, new AtomicInteger()),
+      new Quota(exclusiveCount + extraCount, transactionCount),
+      new Quota(exclusiveCount + Math.ceilDiv(extraCount * 5, 6), transactionCount),
+      new Quota(exclusiveCount + Math.ceilDiv(extraCount * 4, 6), transactionCount),
+      new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
+      new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
+      new Quota(exclusiveCount, transactionCount),
+      new Quota(exclusiveCount, transactionCount),
+      new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount * 9 / 10)),
+      new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6)),
+      new Quota(maxOpenCount * 3 / 5, new AtomicInteger())
+    };
   }
 
   /** Returns the waiter whose turn it is. There must be one. */

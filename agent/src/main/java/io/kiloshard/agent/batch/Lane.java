@@ -35,7 +35,9 @@ enum Lane {
     return Math.max(minConcurrency, hostConcurrency / Math.max(1, shardCount));
   }
 
-  /** Returns how many of {@code queuedCount} statements one of {@code concurrency} batches takes. */
+  /**
+   * Returns how many of {@code queuedCount} statements one of {@code concurrency} batches takes.
+   */
   int computeDiskBoundSize(int queuedCount, int concurrency) {
     return this == CACHED_READS
         ? queuedCount

@@ -9,7 +9,9 @@ import java.util.zip.CRC32C;
  * run with the same arguments. A wrong prediction costs only time. Confined to the event loop.
  */
 final class RecentReads {
-  /** Memory is about four times {@code shared_buffers}, and a read fills about eight pages of it. */
+  /**
+   * Memory is about four times {@code shared_buffers}, and a read fills about eight pages of it.
+   */
   private static final int BUFFER_BYTES_PER_READ = 2 * 8192;
 
   /** These take about 2 MB of the heap. */

@@ -234,7 +234,8 @@ final class StatementBatcher {
                     // never batched.
                     shard
                         .barrier()
-                        .runWhenLowered(CatalogBarrier.Scope.SCHEMA, () -> sendBatch(purpose, backend));
+                        .runWhenLowered(
+                            CatalogBarrier.Scope.SCHEMA, () -> sendBatch(purpose, backend));
                   } else {
                     failQueue(SqlException.from(failure));
                   }
@@ -314,7 +315,8 @@ final class StatementBatcher {
     boolean isDiskBound = shard.sizer().isDiskBound();
     int sizeLimit =
         isDiskBound
-            ? Math.min(nextBatchLimit, lane.computeDiskBoundSize(queue.size(), computeConcurrency()))
+            ? Math.min(
+                nextBatchLimit, lane.computeDiskBoundSize(queue.size(), computeConcurrency()))
             : nextBatchLimit;
     while (reads.size() + writes.size() < sizeLimit
         && blocked.size() < 4 * BatchSizer.MAX_BATCH_SIZE
@@ -343,7 +345,9 @@ final class StatementBatcher {
             shard.sizer().getBatchSize(),
             BatchSizer.MAX_BATCH_SIZE);
     if (isDiskBound) {
-      reads.forEach(read -> recentReads.recordRead(read.request.call(), shard.sizer().getSharedBufferBytes()));
+      reads.forEach(
+          read ->
+              recentReads.recordRead(read.request.call(), shard.sizer().getSharedBufferBytes()));
     }
     // Combined reads from disk would share one statement timeout.
     return new Batch(reads, writes, /* combinesReads= */ lane != Lane.DISK_READS);

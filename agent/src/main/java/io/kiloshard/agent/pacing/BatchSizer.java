@@ -46,7 +46,8 @@ public final class BatchSizer {
             if (sizer.sharedBufferBytes == 0) {
               String sql = "SELECT pg_size_bytes(current_setting('shared_buffers'))";
               sizer.sharedBufferBytes =
-                  runtime.withConnection(connection -> Queries.queryValue(connection, Long.class, sql));
+                  runtime.withConnection(
+                      connection -> Queries.queryValue(connection, Long.class, sql));
             }
             sizer.recordSample(runtime.withConnection(BlockReads::queryStatistics), statementCount);
           }

@@ -22,7 +22,8 @@ class RecentReadsTest {
     assertThat(reads.containsRead(createCall("50", "x"))).isTrue();
     assertThat(reads.containsRead(createCall("30", "x"))).isFalse();
     assertThat(reads.containsRead(createCall("5", "0x"))).isFalse();
-    assertThat(reads.containsRead(ShardCall.ofText(Access.READ, "SELECT $2, $1", "50", "x"))).isFalse();
+    assertThat(reads.containsRead(ShardCall.ofText(Access.READ, "SELECT $2, $1", "50", "x")))
+        .isFalse();
   }
 
   private static ShardCall createCall(String first, String second) {
