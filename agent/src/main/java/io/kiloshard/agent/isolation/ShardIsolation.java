@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders one shard's commits against its reads, so that no client sees part of a transaction. It
- * does no I/O itself. See docs/isolation.md. Confined to the event loop.
+ * does no I/O itself. See docs/fences-and-cuts.md. Confined to the event loop.
  *
  * <p>A cross-shard transaction's timestamp is the highest that its shards have issued for it, and a
  * cut raises the clocks above every earlier timestamp.

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Makes the calls of one attempt at a READ COMMITTED statement that is no {@link TimestampRead} see
  * each transaction whole or not at all, and no commit without the earlier ones. They normally read
  * the current state, and are rejected if a commit may have prevented that. A later attempt then
- * reads a cut. See docs/isolation.md.
+ * reads a cut. See docs/fences-and-cuts.md.
  */
 final class ReadValidator {
   private static final int MIN_HOLD_MILLIS = 100;
