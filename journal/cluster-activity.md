@@ -17,7 +17,8 @@
 Only the chosen designs were built, apart from the document's first format.
 
 Agents keep 100 notices of a reply, which would have dropped signals without an error. These notices have their own limit, and the test terminates 120 sessions.
-With the home shard stopped, the gathering ended in time but the query still went there. It now runs on a shard that has answered.
+The query runs on a shard that has answered the gathering, if the home shard has not.
+Signalling a shard's own process first gave `42501`, and the agents' snapshot holders were listed as idle in transaction. Together they failed the usual statement that terminates idle transactions.
 
 ## Size
 

@@ -109,12 +109,12 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   is_permitted boolean = activity #> ARRAY['signal_permissions', pid::text];
 BEGIN
-  IF pid < 0 OR NOT is_permitted THEN
+  IF NOT is_permitted THEN
     RAISE insufficient_privilege USING
       MESSAGE = format('permission denied to %s process %s', action, pid),
-      DETAIL = CASE WHEN pid < 0 THEN 'The process belongs to a shard, not to a client.'
-                    ELSE 'Only the session''s user and users with access level migration may do that.' END;
+      DETAIL = 'Only the session''s user and users with access level migration may do that.';
   ELSIF is_permitted IS NULL THEN
+    -- As for PostgreSQL's auxiliary processes, a shard's own process must not fail a statement that signals many.
     RAISE WARNING 'PID % is not a PostgreSQL backend process', pid;
     RETURN false;
   END IF;

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.activity;
 
+import io.kiloshard.agent.runtime.ShardDatabase;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -33,7 +34,7 @@ public final class ActivityReporter {
       SELECT json_build_object(
                'pid', pid, 'leader_pid', coalesce(leader_pid, pid), 'advisory_key', advisory.key,
                'blocker_pids', CASE WHEN wait_event_type = 'Lock' THEN pg_blocking_pids(pid) ELSE '{}' END,
-               'is_old', xact_start < now() - interval '1 second',
+               'is_old', xact_start < now() - interval '1 second' AND (state = 'active' OR application_name <> '%s'),
                'columns', json_build_object(
                  'usename', usename, 'application_name', application_name,
                  'backend_start', (extract(epoch FROM backend_start) * 1e6)::int8,
@@ -45,7 +46,7 @@ public final class ActivityReporter {
         FROM pg_stat_activity LEFT JOIN (
                SELECT pid, %s AS key FROM pg_locks WHERE locktype = 'advisory' AND NOT granted) advisory USING (pid)
        WHERE datname = current_database() AND xact_start IS NOT NULL AND pid <> pg_backend_pid()"""
-          .formatted(AdvisoryLockCalls.LOCK_KEY_SQL);
+          .formatted(ShardDatabase.APPLICATION_NAME, AdvisoryLockCalls.LOCK_KEY_SQL);
 
   private static final String LOCK_QUERY =
       """

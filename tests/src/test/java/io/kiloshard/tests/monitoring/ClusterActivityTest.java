@@ -162,7 +162,7 @@ class ClusterActivityTest {
       String blocker =
           " FROM pg_stat_activity WHERE pid = ANY (pg_blocking_pids(" + readerPid + "))";
       waitForRow("SELECT pid < 0, query, shards" + blocker, "t", "LOCK TABLE notes", "{shard-1}");
-      assertSqlState("42501", operator, "SELECT pg_terminate_backend(-1)");
+      waitForRow("SELECT pg_terminate_backend(pid)" + blocker, "f");
       executeSql(shard, "COMMIT");
       assertThat(read.get()).isEqualTo("success");
     }
