@@ -1,8 +1,8 @@
 package io.kiloshard.agent.activity;
 
-import io.kiloshard.agent.runtime.ShardDatabase;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl.BackendUse;
 import io.kiloshard.agent.transaction.TransactionTable;

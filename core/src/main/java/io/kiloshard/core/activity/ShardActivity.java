@@ -53,7 +53,8 @@ public record ShardActivity(
    * @param leaderPid that of a parallel worker's leader, and otherwise {@code pid}
    * @param blockerPids as {@code pg_blocking_pids} returns them
    * @param advisoryKey the lock for which it waits
-   * @param isOld whether its transaction has lasted a second. That excludes the agent's idle ones, which hold snapshots
+   * @param isOld whether its transaction has lasted a second. That excludes the agent's idle ones,
+   *     which hold snapshots
    * @param columns its row of {@code pg_stat_activity}, with times in microseconds since the Unix
    *     epoch
    */
