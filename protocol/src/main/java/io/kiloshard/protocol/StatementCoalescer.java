@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * request may hold or release locks, and is sent at once, after the held ones. See
  * journal/many-proxies.md. Confined to the event loop.
  */
-final class StatementCoalescer {
+public final class StatementCoalescer {
   /** Pacing and flushes cause up to this much latency without a backlog. */
-  private static final long TOLERATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  public static final long TOLERATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -78,7 +78,7 @@ final class StatementCoalescer {
   }
 
   /** Commits can wait for a read with a scope, and a snapshot expires. */
-  private static boolean isHoldable(ShardRequest request) {
+  public static boolean isHoldable(ShardRequest request) {
     return request instanceof ShardRequest.Execute execute
         && execute.transaction() == null
         && execute.readScope() == null

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import java.util.function.LongSupplier;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
@@ -61,6 +62,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private final SharedPageLoop sharedPages;
   private final ChangePublisher publisher;
   private final BatchPacer pacer;
+  private final ReplyDelays replyDelays;
   private final Runnable senderCounter;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
@@ -76,6 +78,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
       BatchPacer pacer,
       RpcPeer peer) {
     this.pacer = pacer;
+    replyDelays = new ReplyDelays(pacer::needsCoalescing);
     senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;
@@ -116,10 +119,12 @@ final class ProxyConnection implements RpcHandler, PageSource {
     senderCounter.run();
     long proxyTime = payload.readLong();
     ShardRequest request = decoder.decodeRequest(payload);
+    LongSupplier replyDelay = replyDelays.startRequest(request);
     ReplySink replySink =
         (reply, revealedTimestamp) ->
             peer.sendUnorderedReply(
                 requestId,
+                replyDelay.getAsLong(),
                 output -> {
                   output.writeBoolean(pacer.needsCoalescing());
                   clock.computeReplyWait(revealedTimestamp).writeTo(output);

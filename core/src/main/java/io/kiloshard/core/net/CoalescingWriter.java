@@ -1,10 +1,12 @@
 package io.kiloshard.core.net;
 
+import java.util.concurrent.TimeUnit;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +21,13 @@ public final class CoalescingWriter {
   private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
 
   private final Channel channel;
-  private final Executor loop;
+  private final EventExecutor loop;
   private final Runnable flushTask = this::runScheduledFlush;
   private @Nullable ByteBuf buffer;
   private boolean flushScheduled;
+  private @Nullable Future<?> delayedFlush;
 
-  public CoalescingWriter(Channel channel, Executor loop) {
+  public CoalescingWriter(Channel channel, EventExecutor loop) {
     this.loop = loop;
     this.channel = channel;
   }
@@ -34,10 +37,19 @@ public final class CoalescingWriter {
    * until the next call of this method or of {@link #flush}.
    */
   public ByteBuf getBuffer() {
+    return getBuffer(0);
+  }
+
+  /** The same for messages that may wait for {@code maxDelayNanos} to share a later flush. */
+  public ByteBuf getBuffer(long maxDelayNanos) {
     if (buffer != null && buffer.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
       flush();
     }
-    if (!flushScheduled) {
+    if (maxDelayNanos > 0) {
+      if (delayedFlush == null) {
+        delayedFlush = loop.schedule(this::flush, maxDelayNanos, TimeUnit.NANOSECONDS);
+      }
+    } else if (!flushScheduled) {
       flushScheduled = true;
       loop.execute(flushTask);
     }
@@ -66,6 +78,10 @@ public final class CoalescingWriter {
 
   /** Writes the collected bytes now. They are discarded if the channel is closed. */
   public void flush() {
+    if (delayedFlush != null) {
+      delayedFlush.cancel(false);
+      delayedFlush = null;
+    }
     ByteBuf collected = takeBuffer();
     if (collected == null) {
       channel.flush();

@@ -109,10 +109,11 @@ final class RpcChannel extends ByteToMessageDecoder {
 
   /**
    * As {@link #writeFrame}, but later frames may overtake a large payload until {@code onSent}
-   * runs. {@code requestId} must not be 0.
+   * runs. {@code requestId} must not be 0. A small frame waits for later ones for up to {@code
+   * maxDelayNanos}.
    */
-  void writeUnordered(byte type, int requestId, Consumer<ByteBuf> encoder, Runnable onSent) {
-    ByteBuf out = writer.getBuffer();
+  void writeUnordered(byte type, int requestId, Consumer<ByteBuf> encoder, long maxDelayNanos, Runnable onSent) {
+    ByteBuf out = writer.getBuffer(maxDelayNanos);
     int startIndex = out.writerIndex();
     appendFrame(out, type, requestId, encoder);
     if (out.writerIndex() - startIndex <= HEADER_BYTES + FragmentSender.FRAGMENT_BYTES) {

@@ -148,7 +148,7 @@ public final class RpcConnection {
   public <T extends @Nullable Object> CompletableFuture<T> callUnordered(
       byte type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder, Runnable onSent) {
     return startCall(
-        decoder, requestId -> channel.writeUnordered(type, requestId, encoder, onSent));
+        decoder, requestId -> channel.writeUnordered(type, requestId, encoder, 0, onSent));
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> startCall(

@@ -31,12 +31,17 @@ public final class RpcPeer {
    * encoder} throws, the connection closes, because an error reply would mean "not applied".
    */
   public void sendReply(int requestId, Consumer<ByteBuf> encoder) {
-    writeReply(RpcChannel.REPLY, requestId, encoder, true);
+    writeReply(requestId, () -> channel.writeFrame(RpcChannel.REPLY, requestId, encoder));
   }
 
   /** As {@link #sendReply}, but a large reply does not delay later ones, which may overtake it. */
   public void sendUnorderedReply(int requestId, Consumer<ByteBuf> encoder) {
-    writeReply(RpcChannel.REPLY, requestId, encoder, false);
+    sendUnorderedReply(requestId, 0, encoder);
+  }
+
+  /** The same for a reply that may wait for {@code maxDelayNanos} to share a later one's packet. */
+  public void sendUnorderedReply(int requestId, long maxDelayNanos, Consumer<ByteBuf> encoder) {
+    writeReply(requestId, () -> channel.writeUnordered(RpcChannel.REPLY, requestId, encoder, maxDelayNanos, () -> {}));
   }
 
   /** Sends a one-way message of {@code type} (0 to 127). A client may ignore it. */
@@ -48,7 +53,7 @@ public final class RpcPeer {
 
   /** Fails the caller's future with a copy of {@code error}. */
   public void replyError(int requestId, SqlException error) {
-    writeReply(RpcChannel.ERROR, requestId, out -> ErrorCodec.writeError(out, error), true);
+    writeReply(requestId, () -> channel.writeFrame(RpcChannel.ERROR, requestId, out -> ErrorCodec.writeError(out, error)));
   }
 
   /** Writes the buffered replies without waiting for the end of the event loop iteration. */
@@ -77,14 +82,10 @@ public final class RpcPeer {
     return channel;
   }
 
-  private void writeReply(byte type, int requestId, Consumer<ByteBuf> encoder, boolean isOrdered) {
+  private void writeReply(int requestId, Runnable frameWriter) {
     if (requestId != 0 && isOpen()) {
       try {
-        if (isOrdered) {
-          channel.writeFrame(type, requestId, encoder);
-        } else {
-          channel.writeUnordered(type, requestId, encoder, () -> {});
-        }
+        frameWriter.run();
       } catch (RuntimeException e) {
         socket.pipeline().fireExceptionCaught(e);
       }

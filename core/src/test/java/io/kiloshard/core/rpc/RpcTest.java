@@ -40,6 +40,7 @@ class RpcTest {
   private static final byte BLOCK_EVENT_LOOP = 3;
   private static final byte FILL_REPLY_QUEUE = 4;
   private static final byte ECHO_PAYLOAD = 5;
+  private static final byte DELAY_REPLY = 6;
 
   private final EventLoopGroup serverGroup = Transport.createEventLoopGroup("server", 1);
   private final EventLoopGroup clientGroup = Transport.createEventLoopGroup("client", 1);
@@ -70,6 +71,17 @@ class RpcTest {
     var unanswered = sendRequest(connection, NEVER_REPLY, 0);
     assertThat(sendRequest(connection, ECHO_LENGTH, 20_000_000).join()).isEqualTo(20_000_000);
     assertThat(unanswered).isNotDone();
+  }
+
+  @Test
+  void delayedReplyLeavesWithTheNextOne() {
+    RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
+    var delayed = sendRequest(connection, DELAY_REPLY, 0);
+    firstRequestType.join();
+
+    sendRequest(connection, ECHO_LENGTH, 0).join();
+
+    assertThat(delayed.join()).isEqualTo(7);
   }
 
   @Test
@@ -252,6 +264,8 @@ class RpcTest {
         peer.flush();
       } else if (type == ECHO_PAYLOAD) {
         peer.sendUnorderedReply(requestId, out -> out.writeBytes(payload));
+      } else if (type == DELAY_REPLY) {
+        peer.sendUnorderedReply(requestId, Duration.ofHours(1).toNanos(), out -> out.writeInt(7));
       } else if (type == BLOCK_EVENT_LOOP) {
         unblocked.join();
       }

@@ -1,0 +1,43 @@
+package io.kiloshard.agent.server;
+
+import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.protocol.StatementCoalescer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides how long the replies of one connection to a backlogged agent wait for later ones, to
+ * share a packet. See journal/many-proxies.md. Confined to the event loop.
+ */
+final class ReplyDelays {
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final LongSupplier NO_DELAY = () -> 0;
+
+  private final BooleanSupplier needsCoalescing;
+  private int pendingCount;
+  private long previousLatencyNanos;
+
+  ReplyDelays(BooleanSupplier needsCoalescing) {
+    this.needsCoalescing = needsCoalescing;
+  }
+
+  /** The result must be called once, for the reply, and returns its longest delay in ns. */
+  LongSupplier startRequest(ShardRequest request) {
+    if (!needsCoalescing.getAsBoolean() || !StatementCoalescer.isHoldable(request)) {
+      return NO_DELAY;
+    }
+    pendingCount++;
+    long startNanos = Environment.getNanos();
+    return () -> finishRequest(Environment.getNanos() - startNanos);
+  }
+
+  private long finishRequest(long latencyNanos) {
+    // One statement can be slow by itself.
+    long queueingNanos =
+        Math.min(latencyNanos, previousLatencyNanos) - StatementCoalescer.TOLERATED_DELAY_NANOS;
+    previousLatencyNanos = latencyNanos;
+    return --pendingCount == 0 ? 0 : Math.clamp(queueingNanos / 2, 0, MAX_DELAY_NANOS);
+  }
+}
