@@ -23,6 +23,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
 | [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-record-latency](commit-record-latency.md) | The commit record preempts backends and overlaps the caches' acknowledgement. The one-host rate is unchanged, and why |
 | [commit-costs](commit-costs.md) | Each step of a transaction with its cost. Footprints move into names, empty parts leave the commit, and both protocols stay |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
@@ -130,6 +131,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [failure-at-peak](failure-at-peak.md) | Faster failover, and a limit on the sessions that wait for it |
 | [tls-handshakes](tls-handshakes.md) | Handshakes run outside the event loops, newest first |
 | [release-scale](release-scale.md) | The first release's figures on one host and on many |
+| [many-proxies](many-proxies.md) | A busy agent with many connections paces its batches, and a backlog shares packets. Socket threads stay off |
 | [packets-per-operation](packets-per-operation.md) | Wake-ups cost more than sparse connections, so there is no relay |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | At full size the machines mostly wait, and reach a tenth of the limit. Under more load, pages on cuts hold all writes |

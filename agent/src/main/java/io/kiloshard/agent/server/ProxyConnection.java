@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.concurrent.Environment;
 import java.util.function.LongSupplier;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
@@ -78,7 +79,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
       BatchPacer pacer,
       RpcPeer peer) {
     this.pacer = pacer;
-    replyDelays = new ReplyDelays(pacer::needsCoalescing);
+    replyDelays = new ReplyDelays(pacer::needsCoalescing, Environment::getNanos);
     senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.protocol.StatementCoalescer;
 import java.util.concurrent.TimeUnit;
@@ -16,10 +15,12 @@ final class ReplyDelays {
   private static final LongSupplier NO_DELAY = () -> 0;
 
   private final BooleanSupplier needsCoalescing;
+  private final LongSupplier nanoClock;
   private int pendingCount;
   private long previousLatencyNanos;
 
-  ReplyDelays(BooleanSupplier needsCoalescing) {
+  ReplyDelays(BooleanSupplier needsCoalescing, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.needsCoalescing = needsCoalescing;
   }
 
@@ -29,8 +30,8 @@ final class ReplyDelays {
       return NO_DELAY;
     }
     pendingCount++;
-    long startNanos = Environment.getNanos();
-    return () -> finishRequest(Environment.getNanos() - startNanos);
+    long startNanos = nanoClock.getAsLong();
+    return () -> finishRequest(nanoClock.getAsLong() - startNanos);
   }
 
   private long finishRequest(long latencyNanos) {
