@@ -1,7 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.concurrent.Environment;
-import java.util.function.LongSupplier;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
@@ -19,6 +17,7 @@ import io.kiloshard.agent.waits.WaitStatistics;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.clock.TimeInterval;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.BusyPoller;
@@ -40,6 +39,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

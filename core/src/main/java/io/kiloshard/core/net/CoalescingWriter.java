@@ -1,12 +1,12 @@
 package io.kiloshard.core.net;
 
-import java.util.concurrent.TimeUnit;
-import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.EventExecutor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

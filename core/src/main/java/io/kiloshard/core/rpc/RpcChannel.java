@@ -112,7 +112,8 @@ final class RpcChannel extends ByteToMessageDecoder {
    * runs. {@code requestId} must not be 0. A small frame waits for later ones for up to {@code
    * maxDelayNanos}.
    */
-  void writeUnordered(byte type, int requestId, Consumer<ByteBuf> encoder, long maxDelayNanos, Runnable onSent) {
+  void writeUnordered(
+      byte type, int requestId, Consumer<ByteBuf> encoder, long maxDelayNanos, Runnable onSent) {
     ByteBuf out = writer.getBuffer(maxDelayNanos);
     int startIndex = out.writerIndex();
     appendFrame(out, type, requestId, encoder);

@@ -41,7 +41,10 @@ public final class RpcPeer {
 
   /** The same for a reply that may wait for {@code maxDelayNanos} to share a later one's packet. */
   public void sendUnorderedReply(int requestId, long maxDelayNanos, Consumer<ByteBuf> encoder) {
-    writeReply(requestId, () -> channel.writeUnordered(RpcChannel.REPLY, requestId, encoder, maxDelayNanos, () -> {}));
+    writeReply(
+        requestId,
+        () ->
+            channel.writeUnordered(RpcChannel.REPLY, requestId, encoder, maxDelayNanos, () -> {}));
   }
 
   /** Sends a one-way message of {@code type} (0 to 127). A client may ignore it. */
@@ -53,7 +56,11 @@ public final class RpcPeer {
 
   /** Fails the caller's future with a copy of {@code error}. */
   public void replyError(int requestId, SqlException error) {
-    writeReply(requestId, () -> channel.writeFrame(RpcChannel.ERROR, requestId, out -> ErrorCodec.writeError(out, error)));
+    writeReply(
+        requestId,
+        () ->
+            channel.writeFrame(
+                RpcChannel.ERROR, requestId, out -> ErrorCodec.writeError(out, error)));
   }
 
   /** Writes the buffered replies without waiting for the end of the event loop iteration. */
