@@ -12,7 +12,6 @@ import java.util.function.LongSupplier;
  */
 final class ReplyDelays {
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final LongSupplier NO_DELAY = () -> 0;
 
   private final BooleanSupplier needsCoalescing;
   private final LongSupplier nanoClock;
@@ -27,7 +26,7 @@ final class ReplyDelays {
   /** The result must be called once, for the reply, and returns its longest delay in ns. */
   LongSupplier startRequest(ShardRequest request) {
     if (!needsCoalescing.getAsBoolean() || !StatementCoalescer.isHoldable(request)) {
-      return NO_DELAY;
+      return () -> 0;
     }
     pendingCount++;
     long startNanos = nanoClock.getAsLong();
