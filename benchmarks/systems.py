@@ -5,12 +5,14 @@ import contextlib
 import dataclasses
 import json
 import os
+import resource
 import secrets
 import shutil
 import signal
 import socket
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -47,6 +49,24 @@ def run_command(*command, **options):
         # The arguments can contain passwords.
         raise SystemExit(f"error: {arguments[0]} exited with code {process.returncode}")
     return process.stdout
+
+
+def read_cpu_seconds(pids_by_role: dict[str, list[int]]) -> dict[str, float]:
+    """Counts each process for the role of its nearest listed ancestor, with its exited children."""
+    role_by_pid = {pid: role for role, pids in pids_by_role.items() for pid in pids}
+    fields_by_pid = {}
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            fields_by_pid[int(path.parent.name)] = path.read_text().rpartition(")")[2].split()
+    ticks_by_role: Counter[str] = Counter()
+    for pid, fields in fields_by_pid.items():
+        while pid not in role_by_pid and pid in fields_by_pid:
+            pid = int(fields_by_pid[pid][1])
+        if pid in role_by_pid:
+            ticks_by_role[role_by_pid[pid]] += sum(map(int, fields[11:15]))
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return {"client": children.ru_utime + children.ru_stime} | {
+        role: ticks_by_role[role] / os.sysconf("SC_CLK_TCK") for role in pids_by_role}
 
 
 def select_toolchain():

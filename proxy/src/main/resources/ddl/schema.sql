@@ -1,10 +1,10 @@
 -- Describes the user relations as JSON for ShardSchema. $1 and $2 are table names to resolve, and
--- $3 is the name prefix of indexes that are still being built.
+-- $3 is the name prefix of indexes that are still being built. SchemaScope can add $4.
 WITH RECURSIVE user_check AS MATERIALIZED (
   SELECT conname, conrelid, contypid, conbin, pg_get_constraintdef(oid) AS definition
     FROM pg_catalog.pg_constraint
    WHERE oid >= 16384 AND contype = 'c' AND connamespace <> 'kiloshard'::regnamespace
-), user_trigger AS (
+), user_trigger AS NOT MATERIALIZED (
   SELECT * FROM pg_catalog.pg_trigger
    WHERE NOT tgisinternal AND tgenabled <> 'D' AND NOT starts_with(tgname, 'kiloshard_index_')
 ), routine AS MATERIALIZED (
@@ -69,43 +69,38 @@ WITH RECURSIVE user_check AS MATERIALIZED (
   SELECT oid, typbasetype, 1 FROM pg_catalog.pg_type WHERE typtype = 'd'
    UNION ALL
   SELECT d.oid, t.typbasetype, depth + 1 FROM domain_base d JOIN pg_catalog.pg_type t ON t.oid = base_oid AND typtype = 'd'
-), index_key AS (
-  SELECT i.indexrelid, k.position, a.attname, i.indoption[k.position - 1] AS option,
-         -- True for the leading columns that are ordered as ORDER BY orders them.
-         bool_and(a.attname IS NOT NULL AND o.opcdefault
-                  AND i.indcollation[k.position - 1] = a.attcollation)
-           OVER (PARTITION BY i.indexrelid ORDER BY k.position) AS is_plain,
-         CASE WHEN i.indisunique THEN (
-           SELECT json_build_object(
-                    'column', a.attname,
-                    'type_name', t.typnamespace::regnamespace || '.' || quote_ident(t.typname),
-                    'operand_type', json_build_object('schema', nspname, 'name', ot.typname),
-                    'deterministic', coalesce(l.collisdeterministic, true),
-                    'enum_labels', ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid))
-             FROM pg_catalog.pg_attribute ia
-             JOIN pg_catalog.pg_type t ON t.oid = coalesce(
-                    (SELECT base_oid FROM domain_base WHERE oid = coalesce(a.atttypid, ia.atttypid) ORDER BY depth DESC LIMIT 1),
-                    a.atttypid, ia.atttypid)
-             JOIN pg_catalog.pg_type ot ON ot.oid = o.opcintype
-             JOIN pg_catalog.pg_namespace n ON n.oid = ot.typnamespace
-             LEFT JOIN pg_catalog.pg_collation l ON l.oid = ia.attcollation
-            WHERE ia.attrelid = i.indexrelid AND ia.attnum = k.position) END AS part
-    FROM pg_catalog.pg_index i
-   CROSS JOIN LATERAL generate_series(1, i.indnkeyatts) k(position)
-    JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[k.position - 1]
-    LEFT JOIN pg_catalog.pg_attribute a
-           ON a.attrelid = i.indrelid AND a.attnum = i.indkey[k.position - 1]
-   WHERE i.indrelid >= 16384
-), user_index AS (
+), user_index AS NOT MATERIALIZED (
   SELECT i.*, c.relname, c.relam, c.relfilenode, k.*
-    FROM pg_catalog.pg_index i
-    JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid
-    JOIN (SELECT indexrelid AS key_index, bool_and(is_plain) AS is_plain,
-                 json_agg(part ORDER BY position) AS parts,
-                 json_agg(json_build_object('column', attname, 'descending', option & 1 <> 0,
-                                            'nulls_first', option & 2 <> 0) ORDER BY position)
-                   FILTER (WHERE is_plain) AS keys
-            FROM index_key GROUP BY indexrelid) k ON k.key_index = i.indexrelid
+    FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid, LATERAL (
+      SELECT bool_and(is_plain) AS is_plain, json_agg(part ORDER BY position) AS parts,
+             json_agg(json_build_object('column', attname, 'descending', option & 1 <> 0,
+                                        'nulls_first', option & 2 <> 0) ORDER BY position)
+               FILTER (WHERE is_plain) AS keys
+        FROM (
+        SELECT k.position, a.attname, i.indoption[k.position - 1] AS option,
+               -- True for the leading columns that are ordered as ORDER BY orders them.
+               bool_and(a.attname IS NOT NULL AND o.opcdefault
+                        AND i.indcollation[k.position - 1] = a.attcollation)
+                 OVER (ORDER BY k.position) AS is_plain,
+               CASE WHEN i.indisunique THEN (
+                 SELECT json_build_object(
+                          'column', a.attname,
+                          'type_name', t.typnamespace::regnamespace || '.' || quote_ident(t.typname),
+                          'operand_type', json_build_object('schema', nspname, 'name', ot.typname),
+                          'deterministic', coalesce(l.collisdeterministic, true),
+                          'enum_labels', ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid))
+                   FROM pg_catalog.pg_attribute ia
+                   JOIN pg_catalog.pg_type t ON t.oid = coalesce(
+                          (SELECT base_oid FROM domain_base WHERE oid = coalesce(a.atttypid, ia.atttypid) ORDER BY depth DESC LIMIT 1),
+                          a.atttypid, ia.atttypid)
+                   JOIN pg_catalog.pg_type ot ON ot.oid = o.opcintype
+                   JOIN pg_catalog.pg_namespace n ON n.oid = ot.typnamespace
+                   LEFT JOIN pg_catalog.pg_collation l ON l.oid = ia.attcollation
+                  WHERE ia.attrelid = i.indexrelid AND ia.attnum = k.position) END AS part
+          FROM generate_series(1, i.indnkeyatts) k(position)
+          JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[k.position - 1]
+          LEFT JOIN pg_catalog.pg_attribute a
+                 ON a.attrelid = i.indrelid AND a.attnum = i.indkey[k.position - 1]) index_key) k
    WHERE NOT starts_with(c.relname, $3)
 ), relation AS (
   SELECT c.oid::int8, c.relfilenode::int8 AS file_node,
@@ -126,9 +121,8 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                   WHERE indrelid = c.oid AND indisprimary AND indimmediate) AS has_immediate_primary_key,
          EXISTS (SELECT FROM pg_catalog.pg_trigger
                   WHERE tgrelid = c.oid AND tgdeferrable) AS has_deferrable_constraints,
-         EXISTS (SELECT FROM pg_catalog.pg_constraint
-                  WHERE confrelid = c.oid
-                    AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))) AS has_cascades,
+         c.oid IN (SELECT confrelid FROM pg_catalog.pg_constraint
+                    WHERE contype = 'f' AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))) AS has_cascades,
          ARRAY(
            SELECT json_build_object('name', conname, 'columns', ARRAY(
                     SELECT attname FROM unnest(conkey, conexclop) k(number, operator)
@@ -236,7 +230,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                 WHEN 'pg_catalog.pg_attrdef'::regclass THEN deptype = 'n' END) AS constrained_numbers
     FROM pg_catalog.pg_class c
     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-   WHERE c.oid >= 16384 AND n.nspname <> 'kiloshard' AND c.relkind IN ('r', 'p', 'm', 'f')
+   WHERE c.oid >= 16384 AND n.nspname <> 'kiloshard' AND c.relkind IN ('r', 'p', 'm', 'f') /* scope */
    ORDER BY n.nspname, c.relname
 )
 SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
@@ -306,11 +300,10 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                            'search_path timezone timezone_abbreviations datestyle intervalstyle xmloption', ' ') name),
                          'is_owner', current_user = 'kiloshard',
                          'uses_row_types', EXISTS (
-                           SELECT FROM pg_catalog.pg_class c
-                           JOIN pg_catalog.pg_type t ON t.oid = reltype
-                           JOIN pg_catalog.pg_depend ON refclassid = 'pg_catalog.pg_type'::regclass
-                                                    AND refobjid = ANY (ARRAY[t.oid, typarray])
-                           WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND deptype = 'n'
-                             AND relnamespace <> 'kiloshard'::regnamespace),
+                           SELECT FROM pg_catalog.pg_depend, LATERAL (
+                             SELECT FROM pg_catalog.pg_type t JOIN pg_catalog.pg_type r ON r.oid IN (t.oid, t.typelem)
+                               JOIN pg_catalog.pg_class c ON c.oid = r.typrelid
+                              WHERE t.oid = refobjid AND relkind IN ('r', 'p') AND relnamespace <> 'kiloshard'::regnamespace OFFSET 0) row_type
+                           WHERE refclassid = 'pg_catalog.pg_type'::regclass AND refobjid >= 16384 AND deptype = 'n'),
                          'is_restoring_dump', NOT current_setting('check_function_bodies')::boolean)
   FROM relation

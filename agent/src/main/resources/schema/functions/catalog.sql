@@ -33,19 +33,79 @@ RETURN CASE WHEN document ~ '"foreign_keys": ?[[]' THEN document ELSE (
            ORDER BY position), '[]'))::text
     FROM jsonb_array_elements(document::jsonb -> 'tables') WITH ORDINALITY t(entry, position)) END;
 
--- Serializes schema changes, and returns the newest catalog.
-CREATE OR REPLACE FUNCTION kiloshard.lock_catalog() RETURNS text
+-- Tests whether a document has only the tables that differ from the previous version.
+CREATE OR REPLACE FUNCTION kiloshard.is_catalog_delta(document text) RETURNS boolean IMMUTABLE
+RETURN starts_with(document, '{"base"');
+
+-- The JSON of each Table in the catalog.
+CREATE OR REPLACE FUNCTION kiloshard.list_catalog_tables() RETURNS SETOF jsonb
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT jsonb_array_elements(document::jsonb -> 'tables') FROM kiloshard.catalog WHERE NOT kiloshard.is_catalog_delta(document)
+   UNION ALL
+  SELECT definition FROM kiloshard.catalog, kiloshard.catalog_tables
+   WHERE kiloshard.is_catalog_delta(document) AND definition IS NOT NULL
+$$;
+
+-- Returns a CatalogDelta from known_version, or the whole catalog. Dropped tables are recorded for
+-- 1,000 versions, and not before the last whole document.
+CREATE OR REPLACE FUNCTION kiloshard.read_catalog(known_version bigint) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  stored kiloshard.catalog;
+BEGIN
+  SELECT * INTO stored FROM kiloshard.catalog;
+  IF NOT kiloshard.is_catalog_delta(stored.document) THEN
+    RETURN kiloshard.upgrade_catalog(stored.document);
+  ELSIF known_version BETWEEN greatest(stored.version - 1000, (SELECT min(version) FROM kiloshard.catalog_tables)) AND stored.version THEN
+    RETURN stored.document::jsonb || (
+      SELECT jsonb_build_object(
+               'base', jsonb_build_object('version', known_version,
+                                          'removed_tables', coalesce(jsonb_agg(name) FILTER (WHERE definition IS NULL), '[]')),
+               'tables', coalesce(jsonb_agg(definition) FILTER (WHERE definition IS NOT NULL), '[]'))
+        FROM kiloshard.catalog_tables WHERE version > known_version);
+  END IF;
+  RETURN stored.document::jsonb - 'base' || (
+    SELECT jsonb_build_object('tables', coalesce(jsonb_agg(definition ORDER BY name ->> 'schema' COLLATE "C", name ->> 'name' COLLATE "C"), '[]'))
+      FROM kiloshard.catalog_tables WHERE definition IS NOT NULL);
+END
+$$;
+
+-- Serializes schema changes, and returns the newest catalog as read_catalog does, or NULL for NULL.
+DROP FUNCTION IF EXISTS kiloshard.lock_catalog();
+CREATE OR REPLACE FUNCTION kiloshard.lock_catalog(known_version bigint) RETURNS text
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT kiloshard.check_internal_call();
-  SELECT kiloshard.upgrade_catalog(document) FROM kiloshard.catalog FOR UPDATE;
+  SELECT FROM kiloshard.catalog FOR UPDATE;
+  SELECT kiloshard.read_catalog(known_version) WHERE known_version IS NOT NULL;
 $$;
 
 CREATE OR REPLACE FUNCTION kiloshard.store_catalog(new_version bigint, new_document text)
 RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  stored kiloshard.catalog;
+  delta jsonb;
 BEGIN
   PERFORM kiloshard.check_internal_call();
+  SELECT * INTO stored FROM kiloshard.catalog FOR UPDATE;
   UPDATE kiloshard.catalog SET version = new_version, document = new_document;
+  IF kiloshard.is_catalog_delta(new_document) THEN
+    delta = new_document::jsonb;
+    IF (delta #>> '{base,version}')::bigint <> stored.version THEN
+      RAISE serialization_failure USING MESSAGE = format('catalog version %s does not follow version %s', new_version, stored.version);
+    END IF;
+    IF NOT kiloshard.is_catalog_delta(stored.document) THEN
+      DELETE FROM kiloshard.catalog_tables;
+      INSERT INTO kiloshard.catalog_tables SELECT definition -> 'name', stored.version, definition
+        FROM jsonb_array_elements(kiloshard.upgrade_catalog(stored.document)::jsonb -> 'tables') definition;
+    END IF;
+    INSERT INTO kiloshard.catalog_tables
+      SELECT definition -> 'name', new_version, definition FROM jsonb_array_elements(delta -> 'tables') definition
+       UNION ALL
+      SELECT name, new_version, NULL FROM jsonb_array_elements(delta #> '{base,removed_tables}') name
+      ON CONFLICT (name) DO UPDATE SET version = excluded.version, definition = excluded.definition;
+    DELETE FROM kiloshard.catalog_tables WHERE version BETWEEN new_version - 1010 AND new_version - 1001 AND definition IS NULL;
+  END IF;
   PERFORM kiloshard.log_publications();
 END
 $$;

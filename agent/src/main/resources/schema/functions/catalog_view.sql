@@ -19,8 +19,8 @@ SELECT name ->> 'schema' AS table_schema, name ->> 'name' AS table_name, lower(k
               WHERE option IS NOT NULL AND (traits @> '"PARTITION"') IS NOT TRUE) AS options,
        ARRAY(SELECT e.name FROM jsonb_to_recordset(t.escrow_columns) e(name text)) AS escrow_columns,
        ARRAY(SELECT i.name FROM jsonb_to_recordset(t.global_indexes) i(name text)) AS global_indexes
-  FROM kiloshard.catalog,
-       jsonb_to_recordset(document::jsonb -> 'tables')
+  FROM kiloshard.list_catalog_tables() entry,
+       jsonb_to_record(entry)
          t(name jsonb, kind text, shard_key text, routing_id text, parent jsonb, columns jsonb,
            global_unique_keys jsonb, global_indexes jsonb, traits jsonb, escrow_columns jsonb),
        textcat(quote_ident(parent ->> 'schema') || '.', quote_ident(parent ->> 'name')) parent_name

@@ -19,7 +19,7 @@ RETURN substring(obj_description(publication, 'pg_publication') FROM '^kiloshard
 CREATE OR REPLACE FUNCTION kiloshard.list_publishable_tables() RETURNS TABLE (relid oid, entry jsonb)
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT c.oid, entry
-    FROM kiloshard.catalog, jsonb_array_elements(document::jsonb -> 'tables') entry
+    FROM kiloshard.list_catalog_tables() entry
     JOIN pg_namespace n ON nspname = (entry #>> '{name,schema}')::name
     JOIN pg_class c ON c.relname = (entry #>> '{name,name}')::name AND c.relnamespace = n.oid
    WHERE nspname !~ '^kiloshard_(claims$|temporary_)' AND c.relname !~ '^kiloshard_index_'

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.ForeignKey;
@@ -321,10 +322,11 @@ final class ChangeTranslator {
 
   /** A change that stores no newer catalog has no history, and may have done anything. */
   private void applyCatalogChange(@Nullable String document) throws SQLException {
-    Catalog next =
+    CatalogDelta delta =
         document == null
-            ? getCatalog()
-            : Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
+            ? CatalogDelta.ofWhole(getCatalog())
+            : CatalogDelta.decodeDocument(document.getBytes(StandardCharsets.UTF_8));
+    Catalog next = delta.appliesTo(getCatalog()) ? delta.applyTo(getCatalog()) : getCatalog();
     // TRUNCATE or DROP of a partition removes other rows of its top-level table on the target.
     if (next.version() <= getCatalog().version()
         || movingTables.values().stream()

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.schema;
 
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
@@ -139,18 +140,23 @@ public final class ShardSchema {
 
   /** Requires a migrated shard. */
   public static Catalog readCatalog(Connection connection) throws SQLException {
-    return queryCatalog(
-        connection, "SELECT kiloshard.upgrade_catalog(document) FROM kiloshard.catalog");
+    return queryCatalog(connection, "SELECT kiloshard.read_catalog(0)").changes();
+  }
+
+  /** As {@link #readCatalog}, but reads only the tables that differ from {@code known}. */
+  public static Catalog readNewerCatalog(Connection connection, Catalog known) throws SQLException {
+    return queryCatalog(connection, "SELECT kiloshard.read_catalog(%d)".formatted(known.version())).applyTo(known);
   }
 
   /** Works before the migration too, but the tables of the result may lack their foreign keys. */
   public static Catalog readStoredCatalog(Connection connection) throws SQLException {
-    return queryCatalog(connection, "SELECT document FROM kiloshard.catalog");
+    CatalogDelta stored = queryCatalog(connection, "SELECT document FROM kiloshard.catalog");
+    return stored.base() == null ? stored.changes() : readCatalog(connection);
   }
 
-  private static Catalog queryCatalog(Connection connection, String sql) throws SQLException {
+  private static CatalogDelta queryCatalog(Connection connection, String sql) throws SQLException {
     String document = Queries.queryValue(connection, String.class, sql);
-    return Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
+    return CatalogDelta.decodeDocument(document.getBytes(StandardCharsets.UTF_8));
   }
 
   public static boolean isInitialized(Connection connection) throws SQLException {

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.node;
 
+import io.kiloshard.core.catalog.CatalogDelta;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -161,6 +162,9 @@ public final class LocaleConversion {
   private void checkGlobalKeys() throws SQLException {
     String document =
         queryValues(DATABASE_NAME, "SELECT document FROM kiloshard.catalog").getFirst();
+    if (CatalogDelta.decodeDocument(document.getBytes(UTF_8)).base() != null) {
+      document = queryValues(DATABASE_NAME, "SELECT kiloshard.read_catalog(0)").getFirst();
+    }
     Catalog catalog = Json.decode(document.getBytes(UTF_8), Catalog.class);
     Stream<String> indexNames =
         GlobalIndexSql.listIndexes(catalog)

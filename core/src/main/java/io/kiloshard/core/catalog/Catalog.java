@@ -95,6 +95,10 @@ public record Catalog(
     return version < 0;
   }
 
+  Catalog withTables(List<Table> newTables) {
+    return new Catalog(formatVersion, version, schemaVersion, shardIds, newTables, views, timeTypeNames, timeChecks, routines, history);
+  }
+
   public Catalog withViews(List<View> newViews) {
     return new Catalog(
         formatVersion,

@@ -11,7 +11,7 @@ public final class InternalCall {
   private InternalCall() {}
 
   /**
-   * Returns a SELECT that starts with {@code call}, such as {@code "lock_catalog()"}. Any other
+   * Returns a SELECT that starts with {@code call}, such as {@code "lock_catalog($1)"}. Any other
    * function or operator in {@code call} must be schema-qualified, because the client controls
    * {@code search_path}. Client values must be parameters, and a semicolon is not allowed.
    */

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
@@ -127,7 +128,8 @@ record CatalogAccess(ShardGateway gateway) {
   }
 
   private CompletableFuture<Catalog> lockCatalog(int shardId) {
-    return lockShardCatalog(shardId)
+    Catalog known = gateway.getCatalog();
+    return lockDocument(shardId, known.version()).thenApply(delta -> delta.applyTo(known))
         .thenCompose(
             catalog -> {
               int firstShardId = catalog.shardIds().getFirst();
@@ -139,8 +141,12 @@ record CatalogAccess(ShardGateway gateway) {
 
   /** Locks and returns the copy of the catalog on {@code shardId}. */
   CompletableFuture<Catalog> lockShardCatalog(int shardId) {
-    return queryValue(shardId, InternalCall.createSql("lock_catalog()"))
-        .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), Catalog.class));
+    return lockDocument(shardId, 0).thenApply(CatalogDelta::changes);
+  }
+
+  private CompletableFuture<CatalogDelta> lockDocument(int shardId, long knownVersion) {
+    return queryValue(shardId, InternalCall.createSql("lock_catalog($1)"), Long.toString(knownVersion))
+        .thenApply(json -> CatalogDelta.decodeDocument(json.getBytes(StandardCharsets.UTF_8)));
   }
 
   /**
@@ -149,7 +155,7 @@ record CatalogAccess(ShardGateway gateway) {
   CompletableFuture<?> lockShardCatalogs(List<Integer> shardIds) {
     return Futures.mapConcurrently(
         shardIds,
-        shardId -> executeBookkeeping(shardId, InternalCall.createSql("lock_catalog() IS NULL")));
+        shardId -> executeBookkeeping(shardId, InternalCall.createSql("lock_catalog(NULL)")));
   }
 
   /** See {@link TableDrainStep}. */
@@ -211,14 +217,27 @@ record CatalogAccess(ShardGateway gateway) {
       Catalog catalog,
       @Nullable WriteScope scope,
       @Nullable DdlLogEntry entry) {
-    ShardCall call =
-        entry == null
-            ? createStoreCall(Access.DDL, catalog)
+    Catalog previous = gateway.getCatalog();
+    boolean storesDelta =
+        catalog.tables().size() >= CatalogDelta.MIN_TABLE_COUNT && previous.version() + 1 == catalog.version();
+    return storeDelta(shardIds, catalog,
+        storesDelta
+            ? CatalogDelta.create(catalog, previous.version(), CatalogDelta.findChangedNames(previous, catalog))
+            : CatalogDelta.ofWhole(catalog), scope, entry);
+  }
+
+  /** Stores {@code catalog} over any version, and invalidates all cached pages. */
+  CompletableFuture<Void> replaceCatalog(List<Integer> shardIds, Catalog catalog) {
+    return storeDelta(shardIds, catalog, CatalogDelta.ofWhole(catalog), null, null);
+  }
+
+  private CompletableFuture<Void> storeDelta(
+      List<Integer> shardIds, Catalog catalog, CatalogDelta delta, @Nullable WriteScope scope, @Nullable DdlLogEntry entry) {
+    ShardCall call = entry == null ? createStoreCall(Access.DDL, delta)
             : createCall(
                 InternalCall.createSql("store_catalog($1, $2), kiloshard.append_ddl_log($1, $3)"),
                 Long.toString(catalog.version()),
-                formatJson(catalog),
-                formatJson(entry));
+                new String(delta.encodeDocument(), StandardCharsets.UTF_8), formatJson(entry));
     return gateway
         .executeOnShards(shardIds, call.withWriteScope(scope).withEffects(BOOKKEEPING))
         .thenRun(() -> gateway.stageCatalog(catalog));
@@ -226,11 +245,12 @@ record CatalogAccess(ShardGateway gateway) {
 
   /** The caller must stage {@code catalog} once every shard has run the call. */
   ShardCall createStoreCall(Access access, Catalog catalog) {
-    return ShardCall.ofText(
-        access,
-        InternalCall.createSql("store_catalog($1, $2)"),
-        Long.toString(catalog.version()),
-        formatJson(catalog));
+    return createStoreCall(access, CatalogDelta.ofWhole(catalog));
+  }
+
+  private static ShardCall createStoreCall(Access access, CatalogDelta delta) {
+    return ShardCall.ofText(access, InternalCall.createSql("store_catalog($1, $2)"), Long.toString(delta.changes().version()),
+        new String(delta.encodeDocument(), StandardCharsets.UTF_8));
   }
 
   CompletableFuture<Result> appendLogEntry(int shardId, DdlLogEntry entry) {

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.EscrowColumn;
@@ -27,6 +28,7 @@ final class CatalogBuilder {
   private final Catalog catalog;
   private final ShardSchema before;
   private final ShardSchema after;
+  private final SchemaScope scope;
   private final DdlStatement.SchemaChange change;
   private final Set<TableName> tablesWithForeignIds;
   private final boolean hasRestart;
@@ -39,12 +41,12 @@ final class CatalogBuilder {
   CatalogBuilder(
       Catalog catalog,
       ShardSchema before,
-      ShardSchema after,
-      DdlStatement.SchemaChange change,
+      ShardSchema after, SchemaScope scope, DdlStatement.SchemaChange change,
       Set<TableName> tablesWithForeignIds) {
     this.catalog = catalog;
     this.before = before;
     this.after = after;
+    this.scope = scope;
     this.change = change;
     this.tablesWithForeignIds = tablesWithForeignIds;
     keyBuilder = new GlobalKeyBuilder(catalog, before, after);
@@ -58,7 +60,7 @@ final class CatalogBuilder {
   Catalog buildCatalog() {
     Catalog draft =
         catalog
-            .changeSchema(after.relations().stream().map(this::getTable).toList())
+            .changeSchema(CatalogDelta.mergeTables(listUnreadTables(), List.of(), after.relations().stream().map(this::getTable).toList()))
             .withViews(after.views());
     Catalog withTables =
         catalog
@@ -94,6 +96,21 @@ final class CatalogBuilder {
       rowChecks.add(OptionRules.createViewTriggerCheck());
     }
     return next;
+  }
+
+  private List<Table> listUnreadTables() {
+    Set<String> names = scope.names();
+    return names == null
+        ? List.of()
+        : catalog.tables().stream().filter(table -> !names.contains(table.name().name())).toList();
+  }
+
+  /** A scope can omit the partition that has kept the table from being uniform. */
+  private boolean hasUniformPartitions(Relation relation) {
+    return PartitionRules.hasUniformPartitions(relation, after)
+        && (scope.names() == null
+            || before.findRelation(relation.oid()).flatMap(old -> catalog.findTable(old.name()))
+                .map(catalog::getPartitionRoot).filter(Table::hasUnknownPartitionEffects).isEmpty());
   }
 
   /**
@@ -390,7 +407,7 @@ final class CatalogBuilder {
                       !relation.triggers().isEmpty()
                           || after.listPartitions(relation.oid()).stream()
                               .anyMatch(other -> !other.triggers().isEmpty());
-                  case UNIFORM_PARTITIONS -> PartitionRules.hasUniformPartitions(relation, after);
+                  case UNIFORM_PARTITIONS -> hasUniformPartitions(relation);
                 })
         .toList();
   }

@@ -72,6 +72,7 @@ final class ChangeImpact {
   private final Catalog after;
   private final ChangeKind kind;
   private final Set<String> identifiers;
+  private final List<TableName> affectedTables;
 
   ChangeImpact(SchemaChange change, Catalog before, Catalog after) {
     this.before = before;
@@ -82,6 +83,7 @@ final class ChangeImpact {
             .filter(Token::isIdentifier)
             .map(Token::value)
             .collect(Collectors.toSet());
+    affectedTables = listAffectedTables();
   }
 
   /** Returns null if the change may affect any table's rows, output or privileges. */
@@ -93,7 +95,7 @@ final class ChangeImpact {
       return null;
     }
     return new WriteScope(
-        listAffectedTables().filter(name -> !hasOnlyNewColumns(name)).toList(),
+        affectedTables.stream().filter(name -> !hasOnlyNewColumns(name)).toList(),
         List.of(),
         true,
         null);
@@ -109,7 +111,7 @@ final class ChangeImpact {
         : SchemaHistory.startAt(after.version());
   }
 
-  private Stream<TableName> listAffectedTables() {
+  private List<TableName> listAffectedTables() {
     boolean affectsNamedTables = !INDEPENDENT_KINDS.contains(kind);
     boolean mayChangeOtherTables = !CREATING_KINDS.contains(kind);
     return listTables()
@@ -118,15 +120,13 @@ final class ChangeImpact {
                 affectsNamedTables && identifiers.contains(table.name().name())
                     || !before.findTable(table.name()).equals(after.findTable(table.name()))
                     || mayChangeOtherTables && dependsOnOtherTables(table))
-        .map(Table::name)
-        .distinct();
-  }
+        // The statements and pages on a partition also declare its top-level table.
+        .flatMap(table -> table.listDeclaredNames().stream())
+        .distinct().toList(); }
 
   /** A user-defined type can contain the row type of the altered table. */
   private static boolean dependsOnOtherTables(Table table) {
-    return table.hasTrait(Table.Trait.PARTITIONED)
-        || table.hasTrait(Table.Trait.PARTITION)
-        || table.columns().stream().anyMatch(column -> TypeOids.isUserDefined(column.typeOid()));
+    return table.findPartitionRoot() == null || table.columns().stream().anyMatch(column -> TypeOids.isUserDefined(column.typeOid()));
   }
 
   /** A listing names its columns, so it is unaffected by new ones. */
@@ -152,13 +152,11 @@ final class ChangeImpact {
   /** The plan of a write also depends on the tables that its foreign keys reach. */
   private Set<String> findAffectedNames() {
     Set<TableName> tables =
-        listAffectedTables()
-            .filter(name -> !hasOnlyNewNullColumns(name))
+        affectedTables.stream().filter(name -> !hasOnlyNewNullColumns(name))
             .collect(Collectors.toCollection(HashSet::new));
     for (int previousCount = 0; tables.size() > previousCount; ) {
       previousCount = tables.size();
-      listTables()
-          .map(ChangeImpact::listLinkedTables)
+      listTables().filter(table -> table.parent() != null || !table.foreignKeys().isEmpty()).map(ChangeImpact::listLinkedTables)
           .filter(linked -> !Collections.disjoint(tables, linked))
           .forEach(tables::addAll);
     }

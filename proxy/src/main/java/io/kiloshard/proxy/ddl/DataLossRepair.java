@@ -132,8 +132,7 @@ final class DataLossRepair {
                 isIntact ? CompletableFuture.allOf() : advanceSequences(memberIds, targetIds))
         .thenCompose(
             _ ->
-                access.storeCatalog(
-                    memberIds, newest.changeMembers(memberIds).withVersion(version), null))
+                access.replaceCatalog(memberIds, newest.changeMembers(memberIds).withVersion(version)))
         .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access))
         .thenCompose(_ -> new ClaimTables(access).refillAfterDataLoss(listBuckets(targetIds)));
   }

@@ -75,7 +75,10 @@ final class GlobalKeyBuilder {
 
   private boolean keepsClaims(
       Relation previous, Relation.UniqueKey old, Relation relation, Relation.UniqueKey key) {
-    if (new PartitionChanges(before, after).hasReplacedAllRows(relation.oid())) {
+    // The scope of the schemas can omit the partitions that the statement does not name.
+    if (new PartitionChanges(before, after).hasReplacedAllRows(relation.oid())
+        && catalog.tables().stream().filter(table -> previous.name().equals(table.findPartitionRoot()))
+            .allMatch(table -> before.findRelation(table.name()).isPresent())) {
       return false;
     }
     // A statement on the table itself can change the key's values without a rewrite.

@@ -35,6 +35,10 @@ record MoveImpact(
    * next.
    */
   SchemaHistory addRowHistory(SchemaHistory history, Set<TableName> outdatedClaims) {
+    // The statement has added something other than a column, such as a CHECK constraint.
+    if (kind == ChangeKind.EXTEND_TABLE && !before.tables().isEmpty() && before.tables().equals(after.tables())) {
+      return history;
+    }
     var resetTables = new HashSet<TableName>();
     var newColumns = new ArrayList<String>();
     for (Table old : before.tables()) {
@@ -82,10 +86,7 @@ record MoveImpact(
           case DROP_TABLE, DROP_TABLE_CASCADE ->
               hasSameLayout(old, next) && !oldSchema.usesRowTypes();
           case CHANGE_DEFAULT -> hasSameLayout(old, next) && keepsDefaultsOfAddedColumns(old, next);
-          case EXTEND_TABLE ->
-              !oldSchema.usesRowTypes()
-                  && !before.tables().equals(after.tables())
-                  && old.isExtendedBy(next)
+          case EXTEND_TABLE -> !oldSchema.usesRowTypes() && old.isExtendedBy(next)
                   && listNewColumns(old, next).stream()
                       .allMatch(
                           column -> hasConstantDefault(column) && isDecodedExactly(next, column));
@@ -116,7 +117,7 @@ record MoveImpact(
   }
 
   private static boolean hasSameLayout(Table old, Table next) {
-    return old.extractLayout().equals(next.extractLayout());
+    return old.equals(next) || old.extractLayout().equals(next.extractLayout());
   }
 
   private static List<Column> listNewColumns(Table old, Table next) {

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.shard.SessionSettings;
+import java.util.stream.LongStream;
+import java.util.HashSet;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.Table;
@@ -34,21 +37,28 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
             .allMatch(old -> findPartition(after, old).isPresent() && !hasSameFile(old));
   }
 
-  /** Creates and drops the partitions of entry tables, by {@code applyChange}. */
-  CompletableFuture<Void> updateEntryPartitions(
-      CatalogAccess access, Function<DdlStatement.SchemaChange, CompletableFuture<?>> applyChange) {
-    Catalog catalog = access.gateway().getCatalog();
+  /** Creates and drops the partitions of entry tables. */
+  CompletableFuture<Void> updateEntryPartitions(CatalogAccess access, SessionSettings settings) {
     return Futures.runSequentially(
-        GlobalIndexSql.listIndexes(catalog).filter(GlobalIndexSql::isPartitioned).toList(),
+        GlobalIndexSql.listIndexes(access.gateway().getCatalog()).filter(GlobalIndexSql::isPartitioned).toList(),
         sql -> {
-          long rootOid = after.findRelation(sql.table().name()).orElseThrow().oid();
-          boolean hasAdded = hasOtherPartition(after, before, rootOid);
-          return hasAdded || hasOtherPartition(before, after, rootOid)
-              ? applyChange.apply(
-                  new DdlStatement.SchemaChange(
-                      sql.formatUpdatePartitions(catalog.version()),
-                      hasAdded ? ChangeKind.ALTER_TABLE : ChangeKind.DROP_TABLE))
-              : CompletableFuture.allOf();
+          long rootOid = after.findRelation(sql.table().name()).map(Relation::oid).orElse(0L);
+          long addedCount = countOtherPartitions(after, before, rootOid);
+          boolean hasRemoved = countOtherPartitions(before, after, rootOid) > 0;
+          if (addedCount == 0 && !hasRemoved) {
+            return CompletableFuture.allOf();
+          }
+          Catalog catalog = access.gateway().getCatalog();
+          String entries = sql.index().entries().name();
+          var names = new HashSet<>(List.of(entries));
+          LongStream.rangeClosed(1, addedCount).forEach(number -> names.add(entries + "_" + catalog.version() + "_" + number));
+          return SchemaChanger.applyInternalChange(
+              access,
+              settings,
+              new DdlStatement.SchemaChange(
+                  sql.formatUpdatePartitions(catalog.version()),
+                  hasRemoved ? ChangeKind.DROP_TABLE : ChangeKind.ALTER_TABLE),
+              SchemaScope.createScope(catalog, names, /* changesOnePartition= */ !hasRemoved));
         });
   }
 
@@ -128,10 +138,10 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
     return findPartition(after, old).filter(next -> next.fileNode() == old.fileNode()).isPresent();
   }
 
-  /** Tests whether {@code schema} has a partition of {@code rootOid} that {@code other} lacks. */
-  private static boolean hasOtherPartition(ShardSchema schema, ShardSchema other, long rootOid) {
+  /** Counts the partitions of {@code rootOid} in {@code schema} that {@code other} lacks. */
+  private static long countOtherPartitions(ShardSchema schema, ShardSchema other, long rootOid) {
     return schema.listPartitions(rootOid).stream()
-        .anyMatch(partition -> findPartition(other, partition).isEmpty());
+        .filter(partition -> findPartition(other, partition).isEmpty()).count();
   }
 
   private static Optional<Relation> findPartition(ShardSchema schema, Relation partition) {

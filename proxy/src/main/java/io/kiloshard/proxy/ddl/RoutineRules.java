@@ -83,7 +83,10 @@ final class RoutineRules {
     return catalog.tables().stream()
         .map(
             table -> {
-              Relation relation = schema.findRelation(table.name()).orElseThrow();
+              Relation relation = schema.findRelation(table.name()).orElse(null);
+              if (relation == null) {
+                return table;
+              }
               boolean isRowLocal =
                   table.hasTrait(Table.Trait.TRIGGERS)
                       && relation.triggers().stream()
@@ -94,9 +97,7 @@ final class RoutineRules {
                       && Invalidation.listPartitionColumns(table).stream()
                           .noneMatch(
                               column -> isAssignedByTrigger(relation, schema, column.name()));
-              return isRowLocal ? table.withTrait(Table.Trait.ROW_LOCAL_TRIGGERS) : table;
-            })
-        .map(new WriteRulesBuilder(schema, analyzer)::addRules)
+              return new WriteRulesBuilder(schema, analyzer).addRules(isRowLocal ? table.withTrait(Table.Trait.ROW_LOCAL_TRIGGERS) : table); })
         .toList();
   }
 

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.SqlText;
+import java.util.Collections;
+import java.util.ArrayList;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.catalog.View;
@@ -20,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All user relations of one shard.
+ * The user relations of one shard that are in a {@link SchemaScope}, and all its other objects.
  *
  * @param timeParsingCheckNames the CHECK constraints that convert text to a date or time
  * @param targetOid the table that the statement names, or 0
@@ -57,22 +60,31 @@ record ShardSchema(
 
   private static final String QUERY = loadQuery("schema.sql");
 
+  private static final String SCOPED_QUERY =
+      QUERY.replace("/* scope */", "AND c.relname = ANY ($4::pg_catalog.name[])");
+
   ShardSchema {
     relations = RelationList.copyOf(relations);
   }
 
+  static CompletableFuture<ShardSchema> readSchema(CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
+    return readSchema(access, shardId, change, SchemaScope.ALL);
+  }
+
   static CompletableFuture<ShardSchema> readSchema(
-      CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
+      CatalogAccess access, int shardId, DdlStatement.SchemaChange change, SchemaScope scope) {
     Placement placement = change.placement();
+    var arguments = new ArrayList<@Nullable String>();
+    Collections.addAll(arguments, change.table(), placement == null ? null : placement.parent(), IndexBuilder.NAME_PREFIX);
+    Set<String> names = scope.names();
+    if (names != null) {
+      arguments.add(SqlText.formatArray(names.stream()));
+    }
     // Planning takes as long as the execution, and the second read of a change holds its locks.
     return access
         .queryWithGenericPlan(
             shardId,
-            QUERY,
-            change.table(),
-            placement == null ? null : placement.parent(),
-            IndexBuilder.NAME_PREFIX)
-        .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ShardSchema.class));
+            names == null ? QUERY : SCOPED_QUERY, arguments.toArray(String[]::new)).thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ShardSchema.class));
   }
 
   boolean hasTargetColumn(String name) {
