@@ -65,10 +65,16 @@ WITH RECURSIVE user_check AS MATERIALIZED (
   SELECT contypid FROM time_check WHERE contypid <> 0
    UNION
   SELECT u.oid FROM time_checked_type t JOIN type_use u ON used_oid = t.oid
+), other_relation AS MATERIALIZED (
+  -- This and derived_type are the only scans that grow with the number of tables.
+  SELECT oid, relname, relnamespace, relkind, reltype, reloptions FROM pg_catalog.pg_class WHERE relkind IN ('v', 'S', 'c')
+), derived_type AS MATERIALIZED (
+  SELECT oid, typname, typnamespace, typtype, typbasetype, typdefaultbin FROM pg_catalog.pg_type
+   WHERE typtype IN ('d', 'r', 'm') OR typdefaultbin IS NOT NULL
 ), domain_base(oid, base_oid, depth) AS (
-  SELECT oid, typbasetype, 1 FROM pg_catalog.pg_type WHERE typtype = 'd'
+  SELECT oid, typbasetype, 1 FROM derived_type WHERE typtype = 'd'
    UNION ALL
-  SELECT d.oid, t.typbasetype, depth + 1 FROM domain_base d JOIN pg_catalog.pg_type t ON t.oid = base_oid AND typtype = 'd'
+  SELECT d.oid, t.typbasetype, depth + 1 FROM domain_base d JOIN derived_type t ON t.oid = base_oid AND typtype = 'd'
 ), user_index AS NOT MATERIALIZED (
   SELECT i.*, c.relname, c.relam, c.relfilenode, k.*
     FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid, LATERAL (
@@ -186,9 +192,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
              FROM user_index
             WHERE indrelid = c.oid AND indpred IS NULL AND keys IS NOT NULL
               -- ON ONLY creates an invalid index, to which a dump attaches the partitions' indexes last.
-              AND (indisvalid OR c.relkind = 'p' AND (NOT indisunique OR indisprimary AND NOT EXISTS (
-                     SELECT FROM pg_partition_tree(c.oid) WHERE isleaf AND NOT EXISTS (
-                       SELECT FROM pg_catalog.pg_index k WHERE k.indrelid = relid AND k.indisprimary))))
+              AND (indisvalid OR c.relkind = 'p' AND (NOT indisunique OR indisprimary AND kiloshard.has_keyed_partitions(c.oid)))
               AND relam = (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'btree')
             ORDER BY relname) AS indexes,
          ARRAY(
@@ -252,14 +256,14 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                                                >= cardinality(string_to_array(kiloshard.format_view(c.oid),
                                                                               'OPERATOR(' || quote_ident(s.nspname) || '.=)'))
                                        ORDER BY 1))
-                             FROM pg_catalog.pg_class c
+                             FROM other_relation c
                              JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
                             WHERE c.oid >= 16384 AND nspname <> 'kiloshard' AND relkind = 'v'),
                          'time_type_names', ARRAY(
-                           SELECT unnest(ARRAY[typname::text, '_' || typname]) FROM pg_catalog.pg_type
-                            WHERE CASE WHEN oid >= 16384 AND (typtype IN ('d', 'r', 'm') OR typrelid IN (
-                                              SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'c'))
-                                       THEN kiloshard.contains_type(oid, '^(date|time)') END),
+                           SELECT unnest(ARRAY[typname::text, '_' || typname]) FROM (
+                             SELECT oid, typname FROM derived_type WHERE typtype <> 'b'
+                              UNION ALL SELECT reltype, relname FROM other_relation WHERE relkind = 'c') t
+                            WHERE CASE WHEN oid >= 16384 THEN kiloshard.contains_type(oid, '^(date|time)') END ORDER BY oid),
                          'check_definitions', ARRAY(SELECT definition FROM user_check),
                          'time_parsing_check_names', ARRAY(
                            SELECT conname FROM user_check
@@ -285,11 +289,11 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                              LEFT JOIN pg_catalog.pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
                             WHERE NOT r.is_trigger
                               AND classid NOT IN ('pg_catalog.pg_proc'::regclass, 'pg_catalog.pg_rewrite'::regclass)),
-                         'sequence_names', ARRAY(SELECT relname FROM pg_catalog.pg_class WHERE relkind = 'S'),
+                         'sequence_names', ARRAY(SELECT relname FROM other_relation WHERE relkind = 'S'),
                          'domain_defaults', ARRAY(
                            SELECT json_build_object(
                                     'name', name, 'expression', kiloshard.format_expression(typdefaultbin, 0))
-                             FROM pg_catalog.pg_type t
+                             FROM derived_type t
                              JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace,
                                   LATERAL (SELECT ARRAY[nspname, typname]
                                            UNION ALL SELECT ARRAY[typname] WHERE pg_type_is_visible(t.oid)) s(name)
@@ -299,11 +303,6 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                          'settings', (SELECT json_object_agg(name, current_setting(name)) FROM string_to_table(
                            'search_path timezone timezone_abbreviations datestyle intervalstyle xmloption', ' ') name),
                          'is_owner', current_user = 'kiloshard',
-                         'uses_row_types', EXISTS (
-                           SELECT FROM pg_catalog.pg_depend, LATERAL (
-                             SELECT FROM pg_catalog.pg_type t JOIN pg_catalog.pg_type r ON r.oid IN (t.oid, t.typelem)
-                               JOIN pg_catalog.pg_class c ON c.oid = r.typrelid
-                              WHERE t.oid = refobjid AND relkind IN ('r', 'p') AND relnamespace <> 'kiloshard'::regnamespace OFFSET 0) row_type
-                           WHERE refclassid = 'pg_catalog.pg_type'::regclass AND refobjid >= 16384 AND deptype = 'n'),
+                         'uses_row_types', kiloshard.uses_row_types(),
                          'is_restoring_dump', NOT current_setting('check_function_bodies')::boolean)
   FROM relation

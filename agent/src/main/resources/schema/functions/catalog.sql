@@ -22,6 +22,21 @@ RETURN ARRAY(
    WHERE f.conrelid = relation AND f.contype = 'f'
    GROUP BY f.conname, tn.nspname, t.relname);
 
+-- Tests whether a column, type or function depends on the row type of a user's table.
+CREATE OR REPLACE FUNCTION kiloshard.uses_row_types() RETURNS boolean
+LANGUAGE sql STABLE
+RETURN EXISTS (
+  SELECT FROM pg_depend, LATERAL (
+    SELECT FROM pg_type t JOIN pg_type r ON r.oid = ANY (ARRAY[t.oid, t.typelem]) JOIN pg_class c ON c.oid = r.typrelid
+     WHERE t.oid = refobjid AND relkind IN ('r', 'p') AND relnamespace <> 'kiloshard'::regnamespace OFFSET 0) row_type
+   WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384 AND deptype = 'n');
+
+-- Tests whether each partition that stores rows of relation has a primary key.
+CREATE OR REPLACE FUNCTION kiloshard.has_keyed_partitions(relation oid) RETURNS boolean
+LANGUAGE sql STABLE
+RETURN NOT EXISTS (SELECT FROM pg_partition_tree(relation)
+                    WHERE isleaf AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = relid AND indisprimary));
+
 -- Adds the foreign keys to a catalog of commit 635fd07, which has none. The next change of the
 -- catalog stores the result. A migration cannot, because a prepared transaction may lock the row.
 CREATE OR REPLACE FUNCTION kiloshard.upgrade_catalog(document text) RETURNS text
