@@ -23,9 +23,6 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
   public static final String ENTRY_SHARD_KEY = "key_0";
   public static final String OUTBOX_SHARD_KEY = "shard_key";
 
-  /** A B-tree accepts 2,704 bytes, with its own header and the bookkeeping columns. */
-  private static final int MAX_ENTRY_BYTES = 2600;
-
   private static final String ENTRY_OPTIONS =
       "autovacuum_vacuum_scale_factor = 0.005, autovacuum_vacuum_insert_scale_factor = 0.005";
 
@@ -467,14 +464,10 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
                 SqlText.quoteLiteral(SqlText.formatArray(index.splitValues().stream())));
   }
 
-  /** An entry that exceeds the limit of a B-tree would stay in the outbox forever. */
   private String formatEntryCondition(String row) {
-    // The stored size depends on whether PostgreSQL has compressed a value.
-    String size =
-        "greatest(pg_catalog.pg_column_size(ROW(%1$s)), pg_catalog.octet_length(pg_catalog.record_send(ROW(%1$s))))"
-            .formatted(formatColumns(row, listColumns()));
-    return "%1$s AND (%2$s <= %3$s OR kiloshard.reject_entry_size(%2$s, %3$s))"
-        .formatted(formatIsIndexed(row), size, MAX_ENTRY_BYTES);
+    return formatIsIndexed(row)
+        + " AND "
+        + EntrySizes.formatCheck(row, listColumns().stream().map(this::getColumn).toList());
   }
 
   /**
