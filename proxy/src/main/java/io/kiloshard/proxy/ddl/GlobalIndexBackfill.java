@@ -104,7 +104,8 @@ final class GlobalIndexBackfill {
     var definition =
         new BulkTransfer.Definition(
             sql.table(),
-            new TableName(sql.table().name().schema(), index.name()),
+            // The index of the top-level table also covers the other partitions.
+            sql.table().hasTrait(Table.Trait.PARTITION) ? sql.table().name() : new TableName(sql.table().name().schema(), index.name()),
             entries,
             columns,
             sql.formatInitialEntries(),
