@@ -169,7 +169,9 @@ public final class CatalogBarrier {
     try {
       return runtime.withConnection(
           connection ->
-              new Schema(ShardSchema.readNewerCatalog(connection, runtime.getCatalog()), RoutineTypes.load(connection)));
+              new Schema(
+                  ShardSchema.readNewerCatalog(connection, runtime.getCatalog()),
+                  RoutineTypes.load(connection)));
     } catch (SQLException e) {
       throw new SqlException(SqlState.UNAVAILABLE, "cannot read the catalog: " + e.getMessage());
     }

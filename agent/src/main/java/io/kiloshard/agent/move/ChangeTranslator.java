@@ -1,7 +1,7 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.SqlText;
@@ -10,7 +10,6 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.replication.ChangeEvent;
 import io.kiloshard.replication.ChangeEvent.Operation;

@@ -138,7 +138,13 @@ record CopyVerifier(
     List<TableName> outboxes =
         translator.listTables().stream()
             .filter(MovingTable::followsReferenceTable)
-            .flatMap(moving -> translator.getCatalog().getPartitionRoot(moving.table()).globalIndexes().stream())
+            .flatMap(
+                moving ->
+                    translator
+                        .getCatalog()
+                        .getPartitionRoot(moving.table())
+                        .globalIndexes()
+                        .stream())
             .map(GlobalIndex::deriveOutboxName)
             .toList();
     return translator.listTables().stream()

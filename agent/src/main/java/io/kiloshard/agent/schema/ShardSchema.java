@@ -1,8 +1,8 @@
 package io.kiloshard.agent.schema;
 
-import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
@@ -145,7 +145,8 @@ public final class ShardSchema {
 
   /** As {@link #readCatalog}, but reads only the tables that differ from {@code known}. */
   public static Catalog readNewerCatalog(Connection connection, Catalog known) throws SQLException {
-    return queryCatalog(connection, "SELECT kiloshard.read_catalog(%d)".formatted(known.version())).applyTo(known);
+    return queryCatalog(connection, "SELECT kiloshard.read_catalog(%d)".formatted(known.version()))
+        .applyTo(known);
   }
 
   /** Works before the migration too, but the tables of the result may lack their foreign keys. */

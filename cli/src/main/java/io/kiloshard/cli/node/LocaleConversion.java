@@ -1,10 +1,10 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.core.catalog.CatalogDelta;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;

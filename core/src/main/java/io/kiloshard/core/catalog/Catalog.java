@@ -96,7 +96,17 @@ public record Catalog(
   }
 
   Catalog withTables(List<Table> newTables) {
-    return new Catalog(formatVersion, version, schemaVersion, shardIds, newTables, views, timeTypeNames, timeChecks, routines, history);
+    return new Catalog(
+        formatVersion,
+        version,
+        schemaVersion,
+        shardIds,
+        newTables,
+        views,
+        timeTypeNames,
+        timeChecks,
+        routines,
+        history);
   }
 
   public Catalog withViews(List<View> newViews) {

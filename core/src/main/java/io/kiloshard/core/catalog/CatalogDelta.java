@@ -23,7 +23,8 @@ public record CatalogDelta(Catalog changes, @Nullable Base base) {
   public static final int MIN_TABLE_COUNT = 64;
 
   private static final Comparator<Table> TABLE_ORDER =
-      Comparator.comparing((Table table) -> table.name().schema()).thenComparing(table -> table.name().name());
+      Comparator.comparing((Table table) -> table.name().schema())
+          .thenComparing(table -> table.name().name());
 
   /** The version to which a delta applies, and the tables that have been dropped since. */
   public record Base(long version, List<TableName> removedTables) {}
@@ -35,10 +36,14 @@ public record CatalogDelta(Catalog changes, @Nullable Base base) {
   }
 
   /** {@code changedNames} must include every table that has changed since {@code baseVersion}. */
-  public static CatalogDelta create(Catalog catalog, long baseVersion, Collection<TableName> changedNames) {
+  public static CatalogDelta create(
+      Catalog catalog, long baseVersion, Collection<TableName> changedNames) {
     return new CatalogDelta(
-        catalog.withTables(changedNames.stream().flatMap(name -> catalog.findTable(name).stream()).toList()),
-        new Base(baseVersion, changedNames.stream().filter(name -> catalog.findTable(name).isEmpty()).toList()));
+        catalog.withTables(
+            changedNames.stream().flatMap(name -> catalog.findTable(name).stream()).toList()),
+        new Base(
+            baseVersion,
+            changedNames.stream().filter(name -> catalog.findTable(name).isEmpty()).toList()));
   }
 
   /** Returns the names of the new, changed and dropped tables. */
@@ -57,8 +62,12 @@ public record CatalogDelta(Catalog changes, @Nullable Base base) {
     return names;
   }
 
-  /** Returns {@code tables} without {@code removedNames} and with {@code changedTables}, sorted by name. */
-  public static List<Table> mergeTables(List<Table> tables, Collection<TableName> removedNames, List<Table> changedTables) {
+  /**
+   * Returns {@code tables} without {@code removedNames} and with {@code changedTables}, sorted by
+   * name.
+   */
+  public static List<Table> mergeTables(
+      List<Table> tables, Collection<TableName> removedNames, List<Table> changedTables) {
     var replacedNames = new HashSet<>(removedNames);
     changedTables.forEach(table -> replacedNames.add(table.name()));
     var merged = new ArrayList<>(tables);
@@ -70,7 +79,8 @@ public record CatalogDelta(Catalog changes, @Nullable Base base) {
 
   /** Decodes the form in {@code kiloshard.catalog}, which is also that of a whole catalog. */
   public static CatalogDelta decodeDocument(byte[] json) {
-    return new CatalogDelta(Json.decode(json, Catalog.class), Json.decode(json, Document.class).base());
+    return new CatalogDelta(
+        Json.decode(json, Catalog.class), Json.decode(json, Document.class).base());
   }
 
   /** The shards recognize a delta by its first key. */
@@ -90,7 +100,9 @@ public record CatalogDelta(Catalog changes, @Nullable Base base) {
   /** Returns the whole catalog, which shares its unchanged tables with {@code known}. */
   public Catalog applyTo(Catalog known) {
     if (!appliesTo(known)) {
-      throw new IllegalArgumentException("the delta of catalog version %d does not apply to version %d".formatted(changes.version(), known.version()));
+      throw new IllegalArgumentException(
+          "the delta of catalog version %d does not apply to version %d"
+              .formatted(changes.version(), known.version()));
     }
     if (base == null) {
       return changes;

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Set;
 
-/** Refuses an entry of a global index that exceeds a B-tree's limit, and so could never be stored. */
+/**
+ * Refuses an entry of a global index that exceeds a B-tree's limit, and so could never be stored.
+ */
 final class EntrySizes {
   /** A B-tree accepts 2,704 bytes, with its own header and the bookkeeping columns. */
   private static final int MAX_ENTRY_BYTES = 2600;
@@ -14,7 +16,15 @@ final class EntrySizes {
   private static final int MAX_FIXED_COLUMN_BYTES = 32;
 
   private static final Set<Integer> FIXED_SIZE_TYPES =
-      Set.of(TypeOids.BOOL, TypeOids.INT2, TypeOids.INT4, TypeOids.INT8, TypeOids.DATE, TypeOids.TIMESTAMP, TypeOids.TIMESTAMPTZ, TypeOids.UUID);
+      Set.of(
+          TypeOids.BOOL,
+          TypeOids.INT2,
+          TypeOids.INT4,
+          TypeOids.INT8,
+          TypeOids.DATE,
+          TypeOids.TIMESTAMP,
+          TypeOids.TIMESTAMPTZ,
+          TypeOids.UUID);
 
   private EntrySizes() {}
 
@@ -23,7 +33,8 @@ final class EntrySizes {
     // The stored size depends on whether PostgreSQL has compressed a value.
     String size =
         "greatest(pg_catalog.pg_column_size(ROW(%1$s)), pg_catalog.octet_length(pg_catalog.record_send(ROW(%1$s))))"
-            .formatted(columns.stream().map(column -> formatValue(row, column)).collect(joining(", ")));
+            .formatted(
+                columns.stream().map(column -> formatValue(row, column)).collect(joining(", ")));
     return "(%1$s OR %2$s <= %3$s OR kiloshard.reject_entry_size(%2$s, %3$s))"
         .formatted(formatIsSmall(row, columns), size, MAX_ENTRY_BYTES);
   }
@@ -33,7 +44,9 @@ final class EntrySizes {
     var size = new StringBuilder().append(MAX_FIXED_COLUMN_BYTES * (columns.size() + 1));
     for (Column column : columns) {
       if (column.typeOid() == TypeOids.TEXT || column.typeOid() == TypeOids.VARCHAR) {
-        size.append(" + coalesce(pg_catalog.octet_length(%s), 0)::pg_catalog.int8".formatted(formatValue(row, column)));
+        size.append(
+            " + coalesce(pg_catalog.octet_length(%s), 0)::pg_catalog.int8"
+                .formatted(formatValue(row, column)));
       } else if (!FIXED_SIZE_TYPES.contains(column.typeOid())) {
         return "false";
       }

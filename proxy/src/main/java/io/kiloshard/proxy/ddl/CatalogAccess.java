@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
@@ -129,7 +129,8 @@ record CatalogAccess(ShardGateway gateway) {
 
   private CompletableFuture<Catalog> lockCatalog(int shardId) {
     Catalog known = gateway.getCatalog();
-    return lockDocument(shardId, known.version()).thenApply(delta -> delta.applyTo(known))
+    return lockDocument(shardId, known.version())
+        .thenApply(delta -> delta.applyTo(known))
         .thenCompose(
             catalog -> {
               int firstShardId = catalog.shardIds().getFirst();
@@ -145,7 +146,8 @@ record CatalogAccess(ShardGateway gateway) {
   }
 
   private CompletableFuture<CatalogDelta> lockDocument(int shardId, long knownVersion) {
-    return queryValue(shardId, InternalCall.createSql("lock_catalog($1)"), Long.toString(knownVersion))
+    return queryValue(
+            shardId, InternalCall.createSql("lock_catalog($1)"), Long.toString(knownVersion))
         .thenApply(json -> CatalogDelta.decodeDocument(json.getBytes(StandardCharsets.UTF_8)));
   }
 
@@ -219,11 +221,17 @@ record CatalogAccess(ShardGateway gateway) {
       @Nullable DdlLogEntry entry) {
     Catalog previous = gateway.getCatalog();
     boolean storesDelta =
-        catalog.tables().size() >= CatalogDelta.MIN_TABLE_COUNT && previous.version() + 1 == catalog.version();
-    return storeDelta(shardIds, catalog,
+        catalog.tables().size() >= CatalogDelta.MIN_TABLE_COUNT
+            && previous.version() + 1 == catalog.version();
+    return storeDelta(
+        shardIds,
+        catalog,
         storesDelta
-            ? CatalogDelta.create(catalog, previous.version(), CatalogDelta.findChangedNames(previous, catalog))
-            : CatalogDelta.ofWhole(catalog), scope, entry);
+            ? CatalogDelta.create(
+                catalog, previous.version(), CatalogDelta.findChangedNames(previous, catalog))
+            : CatalogDelta.ofWhole(catalog),
+        scope,
+        entry);
   }
 
   /** Stores {@code catalog} over any version, and invalidates all cached pages. */
@@ -232,12 +240,19 @@ record CatalogAccess(ShardGateway gateway) {
   }
 
   private CompletableFuture<Void> storeDelta(
-      List<Integer> shardIds, Catalog catalog, CatalogDelta delta, @Nullable WriteScope scope, @Nullable DdlLogEntry entry) {
-    ShardCall call = entry == null ? createStoreCall(Access.DDL, delta)
+      List<Integer> shardIds,
+      Catalog catalog,
+      CatalogDelta delta,
+      @Nullable WriteScope scope,
+      @Nullable DdlLogEntry entry) {
+    ShardCall call =
+        entry == null
+            ? createStoreCall(Access.DDL, delta)
             : createCall(
                 InternalCall.createSql("store_catalog($1, $2), kiloshard.append_ddl_log($1, $3)"),
                 Long.toString(catalog.version()),
-                new String(delta.encodeDocument(), StandardCharsets.UTF_8), formatJson(entry));
+                new String(delta.encodeDocument(), StandardCharsets.UTF_8),
+                formatJson(entry));
     return gateway
         .executeOnShards(shardIds, call.withWriteScope(scope).withEffects(BOOKKEEPING))
         .thenRun(() -> gateway.stageCatalog(catalog));
@@ -249,7 +264,10 @@ record CatalogAccess(ShardGateway gateway) {
   }
 
   private static ShardCall createStoreCall(Access access, CatalogDelta delta) {
-    return ShardCall.ofText(access, InternalCall.createSql("store_catalog($1, $2)"), Long.toString(delta.changes().version()),
+    return ShardCall.ofText(
+        access,
+        InternalCall.createSql("store_catalog($1, $2)"),
+        Long.toString(delta.changes().version()),
         new String(delta.encodeDocument(), StandardCharsets.UTF_8));
   }
 

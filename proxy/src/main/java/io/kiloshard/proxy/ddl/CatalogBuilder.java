@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.EscrowColumn;
 import io.kiloshard.core.catalog.ForeignKeyLocality;
@@ -41,7 +41,9 @@ final class CatalogBuilder {
   CatalogBuilder(
       Catalog catalog,
       ShardSchema before,
-      ShardSchema after, SchemaScope scope, DdlStatement.SchemaChange change,
+      ShardSchema after,
+      SchemaScope scope,
+      DdlStatement.SchemaChange change,
       Set<TableName> tablesWithForeignIds) {
     this.catalog = catalog;
     this.before = before;
@@ -60,7 +62,11 @@ final class CatalogBuilder {
   Catalog buildCatalog() {
     Catalog draft =
         catalog
-            .changeSchema(CatalogDelta.mergeTables(listUnreadTables(), List.of(), after.relations().stream().map(this::getTable).toList()))
+            .changeSchema(
+                CatalogDelta.mergeTables(
+                    listUnreadTables(),
+                    List.of(),
+                    after.relations().stream().map(this::getTable).toList()))
             .withViews(after.views());
     Catalog withTables =
         catalog
@@ -109,8 +115,12 @@ final class CatalogBuilder {
   private boolean hasUniformPartitions(Relation relation) {
     return PartitionRules.hasUniformPartitions(relation, after)
         && (scope.names() == null
-            || before.findRelation(relation.oid()).flatMap(old -> catalog.findTable(old.name()))
-                .map(catalog::getPartitionRoot).filter(Table::hasUnknownPartitionEffects).isEmpty());
+            || before
+                .findRelation(relation.oid())
+                .flatMap(old -> catalog.findTable(old.name()))
+                .map(catalog::getPartitionRoot)
+                .filter(Table::hasUnknownPartitionEffects)
+                .isEmpty());
   }
 
   /**

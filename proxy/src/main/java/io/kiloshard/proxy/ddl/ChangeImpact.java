@@ -122,11 +122,14 @@ final class ChangeImpact {
                     || mayChangeOtherTables && dependsOnOtherTables(table))
         // The statements and pages on a partition also declare its top-level table.
         .flatMap(table -> table.listDeclaredNames().stream())
-        .distinct().toList(); }
+        .distinct()
+        .toList();
+  }
 
   /** A user-defined type can contain the row type of the altered table. */
   private static boolean dependsOnOtherTables(Table table) {
-    return table.findPartitionRoot() == null || table.columns().stream().anyMatch(column -> TypeOids.isUserDefined(column.typeOid()));
+    return table.findPartitionRoot() == null
+        || table.columns().stream().anyMatch(column -> TypeOids.isUserDefined(column.typeOid()));
   }
 
   /** A listing names its columns, so it is unaffected by new ones. */
@@ -152,11 +155,14 @@ final class ChangeImpact {
   /** The plan of a write also depends on the tables that its foreign keys reach. */
   private Set<String> findAffectedNames() {
     Set<TableName> tables =
-        affectedTables.stream().filter(name -> !hasOnlyNewNullColumns(name))
+        affectedTables.stream()
+            .filter(name -> !hasOnlyNewNullColumns(name))
             .collect(Collectors.toCollection(HashSet::new));
     for (int previousCount = 0; tables.size() > previousCount; ) {
       previousCount = tables.size();
-      listTables().filter(table -> table.parent() != null || !table.foreignKeys().isEmpty()).map(ChangeImpact::listLinkedTables)
+      listTables()
+          .filter(table -> table.parent() != null || !table.foreignKeys().isEmpty())
+          .map(ChangeImpact::listLinkedTables)
           .filter(linked -> !Collections.disjoint(tables, linked))
           .forEach(tables::addAll);
     }

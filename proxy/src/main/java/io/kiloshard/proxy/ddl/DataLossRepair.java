@@ -132,7 +132,8 @@ final class DataLossRepair {
                 isIntact ? CompletableFuture.allOf() : advanceSequences(memberIds, targetIds))
         .thenCompose(
             _ ->
-                access.replaceCatalog(memberIds, newest.changeMembers(memberIds).withVersion(version)))
+                access.replaceCatalog(
+                    memberIds, newest.changeMembers(memberIds).withVersion(version)))
         .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access))
         .thenCompose(_ -> new ClaimTables(access).refillAfterDataLoss(listBuckets(targetIds)));
   }

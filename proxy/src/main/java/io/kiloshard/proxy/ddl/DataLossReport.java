@@ -72,7 +72,11 @@ final class DataLossReport {
       ShardGateway gateway, BucketSet buckets, Consumer<String> listener) {
     Catalog catalog = gateway.getCatalog();
     return Futures.runSequentially(
-        catalog.tables().stream().filter(table -> !table.hasTrait(Table.Trait.PARTITION)).flatMap(table -> table.globalUniqueKeys().stream()
+        catalog.tables().stream()
+            .filter(table -> !table.hasTrait(Table.Trait.PARTITION))
+            .flatMap(
+                table ->
+                    table.globalUniqueKeys().stream()
                         .map(key -> new ClaimStore(catalog, table, key)))
             .toList(),
         store ->

@@ -105,7 +105,9 @@ final class GlobalIndexBackfill {
         new BulkTransfer.Definition(
             sql.table(),
             // The index of the top-level table also covers the other partitions.
-            sql.table().hasTrait(Table.Trait.PARTITION) ? sql.table().name() : new TableName(sql.table().name().schema(), index.name()),
+            sql.table().hasTrait(Table.Trait.PARTITION)
+                ? sql.table().name()
+                : new TableName(sql.table().name().schema(), index.name()),
             entries,
             columns,
             sql.formatInitialEntries(),

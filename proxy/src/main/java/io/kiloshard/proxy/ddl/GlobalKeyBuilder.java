@@ -77,7 +77,8 @@ final class GlobalKeyBuilder {
       Relation previous, Relation.UniqueKey old, Relation relation, Relation.UniqueKey key) {
     // The scope of the schemas can omit the partitions that the statement does not name.
     if (new PartitionChanges(before, after).hasReplacedAllRows(relation.oid())
-        && catalog.tables().stream().filter(table -> previous.name().equals(table.findPartitionRoot()))
+        && catalog.tables().stream()
+            .filter(table -> previous.name().equals(table.findPartitionRoot()))
             .allMatch(table -> before.findRelation(table.name()).isPresent())) {
       return false;
     }

@@ -36,7 +36,9 @@ record MoveImpact(
    */
   SchemaHistory addRowHistory(SchemaHistory history, Set<TableName> outdatedClaims) {
     // The statement has added something other than a column, such as a CHECK constraint.
-    if (kind == ChangeKind.EXTEND_TABLE && !before.tables().isEmpty() && before.tables().equals(after.tables())) {
+    if (kind == ChangeKind.EXTEND_TABLE
+        && !before.tables().isEmpty()
+        && before.tables().equals(after.tables())) {
       return history;
     }
     var resetTables = new HashSet<TableName>();
@@ -86,7 +88,9 @@ record MoveImpact(
           case DROP_TABLE, DROP_TABLE_CASCADE ->
               hasSameLayout(old, next) && !oldSchema.usesRowTypes();
           case CHANGE_DEFAULT -> hasSameLayout(old, next) && keepsDefaultsOfAddedColumns(old, next);
-          case EXTEND_TABLE -> !oldSchema.usesRowTypes() && old.isExtendedBy(next)
+          case EXTEND_TABLE ->
+              !oldSchema.usesRowTypes()
+                  && old.isExtendedBy(next)
                   && listNewColumns(old, next).stream()
                       .allMatch(
                           column -> hasConstantDefault(column) && isDecodedExactly(next, column));

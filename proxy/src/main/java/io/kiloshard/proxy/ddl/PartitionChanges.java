@@ -1,19 +1,18 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.shard.SessionSettings;
-import java.util.stream.LongStream;
-import java.util.HashSet;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.engine.exchange.BulkTransfer;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -40,7 +39,9 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
   /** Creates and drops the partitions of entry tables. */
   CompletableFuture<Void> updateEntryPartitions(CatalogAccess access, SessionSettings settings) {
     return Futures.runSequentially(
-        GlobalIndexSql.listIndexes(access.gateway().getCatalog()).filter(GlobalIndexSql::isPartitioned).toList(),
+        GlobalIndexSql.listIndexes(access.gateway().getCatalog())
+            .filter(GlobalIndexSql::isPartitioned)
+            .toList(),
         sql -> {
           long rootOid = after.findRelation(sql.table().name()).map(Relation::oid).orElse(0L);
           long addedCount = countOtherPartitions(after, before, rootOid);
@@ -51,7 +52,8 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
           Catalog catalog = access.gateway().getCatalog();
           String entries = sql.index().entries().name();
           var names = new HashSet<>(List.of(entries));
-          LongStream.rangeClosed(1, addedCount).forEach(number -> names.add(entries + "_" + catalog.version() + "_" + number));
+          LongStream.rangeClosed(1, addedCount)
+              .forEach(number -> names.add(entries + "_" + catalog.version() + "_" + number));
           return SchemaChanger.applyInternalChange(
               access,
               settings,
@@ -141,7 +143,8 @@ record PartitionChanges(ShardSchema before, ShardSchema after) {
   /** Counts the partitions of {@code rootOid} in {@code schema} that {@code other} lacks. */
   private static long countOtherPartitions(ShardSchema schema, ShardSchema other, long rootOid) {
     return schema.listPartitions(rootOid).stream()
-        .filter(partition -> findPartition(other, partition).isEmpty()).count();
+        .filter(partition -> findPartition(other, partition).isEmpty())
+        .count();
   }
 
   private static Optional<Relation> findPartition(ShardSchema schema, Relation partition) {

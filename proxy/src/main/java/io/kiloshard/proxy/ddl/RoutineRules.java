@@ -97,7 +97,9 @@ final class RoutineRules {
                       && Invalidation.listPartitionColumns(table).stream()
                           .noneMatch(
                               column -> isAssignedByTrigger(relation, schema, column.name()));
-              return new WriteRulesBuilder(schema, analyzer).addRules(isRowLocal ? table.withTrait(Table.Trait.ROW_LOCAL_TRIGGERS) : table); })
+              return new WriteRulesBuilder(schema, analyzer)
+                  .addRules(isRowLocal ? table.withTrait(Table.Trait.ROW_LOCAL_TRIGGERS) : table);
+            })
         .toList();
   }
 

@@ -165,14 +165,20 @@ final class SchemaChanger {
    * Changes an internal object, under the newest catalog of the transaction. Such a statement reads
    * no time and qualifies its names.
    */
-  static CompletableFuture<Result> applyInternalChange(CatalogAccess access, SessionSettings settings, DdlStatement.SchemaChange change) {
+  static CompletableFuture<Result> applyInternalChange(
+      CatalogAccess access, SessionSettings settings, DdlStatement.SchemaChange change) {
     return applyInternalChange(access, settings, change, null);
   }
 
   /** {@code scope} is null if the statement names its tables. */
   static CompletableFuture<Result> applyInternalChange(
-      CatalogAccess access, SessionSettings settings, DdlStatement.SchemaChange change, @Nullable SchemaScope scope) {
-    var changer = new SchemaChanger(access, settings, new StartTimes(0, 0), List.of(), access.gateway().getCatalog());
+      CatalogAccess access,
+      SessionSettings settings,
+      DdlStatement.SchemaChange change,
+      @Nullable SchemaScope scope) {
+    var changer =
+        new SchemaChanger(
+            access, settings, new StartTimes(0, 0), List.of(), access.gateway().getCatalog());
     changer.scope = scope;
     return changer.applyStatement(change, List.of(change.sql()), new HashSet<>());
   }
@@ -201,21 +207,39 @@ final class SchemaChanger {
         access
             .lockShardCatalogs(catalog.shardIds())
             .thenCompose(_ -> ClockRules.refuseRelativeLiterals(access, firstShardId, change.sql()))
-            .thenCompose(_ -> readSchemaBefore(change)).thenCompose(schema -> foreignRows.findShards(change.kind(), schema).thenApply(_ -> schema));
+            .thenCompose(_ -> readSchemaBefore(change))
+            .thenCompose(
+                schema -> foreignRows.findShards(change.kind(), schema).thenApply(_ -> schema));
     CompletableFuture<Result> result =
         before.thenCompose(
             schema ->
                 drainTargets(change, schema)
                     .thenCompose(_ -> executeWithClientTime(change.sql(), schema)));
     CompletableFuture<ShardSchema> after =
-        result.thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change, Objects.requireNonNull(scope)));
+        result.thenCompose(
+            _ ->
+                ShardSchema.readSchema(
+                    access, firstShardId, change, Objects.requireNonNull(scope)));
     return after
         .thenCompose(
             schema ->
                 findTablesWithForeignIds(
-                        new CatalogBuilder(catalog, before.join(), schema, Objects.requireNonNull(scope), change, Set.of()))
+                        new CatalogBuilder(
+                            catalog,
+                            before.join(),
+                            schema,
+                            Objects.requireNonNull(scope),
+                            change,
+                            Set.of()))
                     .thenApply(
-                        names -> new CatalogBuilder(catalog, before.join(), schema, Objects.requireNonNull(scope), change, names)))
+                        names ->
+                            new CatalogBuilder(
+                                catalog,
+                                before.join(),
+                                schema,
+                                Objects.requireNonNull(scope),
+                                change,
+                                names)))
         .thenCompose(
             builder ->
                 storeNextCatalog(change, builder, before.join(), after.join(), replayStatements)
@@ -224,7 +248,9 @@ final class SchemaChanger {
   }
 
   private CompletableFuture<ShardSchema> readSchemaBefore(DdlStatement.SchemaChange change) {
-    return (scope == null ? SchemaScope.findScope(access, catalog, change) : CompletableFuture.completedFuture(scope))
+    return (scope == null
+            ? SchemaScope.findScope(access, catalog, change)
+            : CompletableFuture.completedFuture(scope))
         .thenCompose(
             found ->
                 ShardSchema.readSchema(access, catalog.shardIds().getFirst(), change, found)
@@ -232,7 +258,9 @@ final class SchemaChanger {
                         schema -> {
                           boolean isComplete = !found.missesRowTypeUsers(change, schema);
                           scope = isComplete ? found : SchemaScope.ALL;
-                          return isComplete ? CompletableFuture.completedFuture(schema) : readSchemaBefore(change);
+                          return isComplete
+                              ? CompletableFuture.completedFuture(schema)
+                              : readSchemaBefore(change);
                         }));
   }
 

@@ -33,22 +33,38 @@ import org.jspecify.annotations.Nullable;
 record SchemaScope(@Nullable Set<String> names) {
   static final SchemaScope ALL = new SchemaScope(null);
 
-  /** These change only the tables that they name, their partitions, and their foreign keys' tables. */
+  /**
+   * These change only the tables that they name, their partitions, and their foreign keys' tables.
+   */
   private static final Set<ChangeKind> LOCAL_KINDS =
       Set.of(
-          ChangeKind.CREATE_TABLE, ChangeKind.EXTEND_TABLE, ChangeKind.CHANGE_DEFAULT, ChangeKind.VALIDATE_CONSTRAINT,
-          ChangeKind.ALTER_TABLE, ChangeKind.DROP_TABLE, ChangeKind.CREATE_INDEX, ChangeKind.CREATE_UNIQUE_INDEX,
-          ChangeKind.ALTER_INDEX, ChangeKind.TRUNCATE, ChangeKind.COMMENT, ChangeKind.GRANT, ChangeKind.CREATE_VIEW,
-          ChangeKind.EMPTY_SCHEMA, ChangeKind.CREATE_OBJECT);
+          ChangeKind.CREATE_TABLE,
+          ChangeKind.EXTEND_TABLE,
+          ChangeKind.CHANGE_DEFAULT,
+          ChangeKind.VALIDATE_CONSTRAINT,
+          ChangeKind.ALTER_TABLE,
+          ChangeKind.DROP_TABLE,
+          ChangeKind.CREATE_INDEX,
+          ChangeKind.CREATE_UNIQUE_INDEX,
+          ChangeKind.ALTER_INDEX,
+          ChangeKind.TRUNCATE,
+          ChangeKind.COMMENT,
+          ChangeKind.GRANT,
+          ChangeKind.CREATE_VIEW,
+          ChangeKind.EMPTY_SCHEMA,
+          ChangeKind.CREATE_OBJECT);
 
-  /** An index stands for its table. An empty name stands for a sequence, which any default can use. */
+  /**
+   * An index stands for its table. An empty name stands for a sequence, which any default can use.
+   */
   private static final String RESOLVE_NAMES_SQL =
       """
       SELECT DISTINCT CASE WHEN c.relkind = 'S' THEN '' ELSE coalesce(t.relname, c.relname) END FROM pg_catalog.pg_class c
         LEFT JOIN pg_catalog.pg_index ON indexrelid = c.oid LEFT JOIN pg_catalog.pg_class t ON t.oid = indrelid
        WHERE c.relname = ANY ($1::pg_catalog.name[])""";
 
-  static CompletableFuture<SchemaScope> findScope(CatalogAccess access, Catalog catalog, SchemaChange change) {
+  static CompletableFuture<SchemaScope> findScope(
+      CatalogAccess access, Catalog catalog, SchemaChange change) {
     String statement = change.extractStatement();
     if (catalog.tables().size() < CatalogDelta.MIN_TABLE_COUNT
         || !LOCAL_KINDS.contains(change.kind())
@@ -65,12 +81,19 @@ record SchemaScope(@Nullable Set<String> names) {
             .collect(toCollection(HashSet::new));
     return access
         .visitValues(
-            access.executeBookkeeping(catalog.shardIds().getFirst(), RESOLVE_NAMES_SQL, SqlText.formatArray(identifiers.stream())),
+            access.executeBookkeeping(
+                catalog.shardIds().getFirst(),
+                RESOLVE_NAMES_SQL,
+                SqlText.formatArray(identifiers.stream())),
             name -> {
               identifiers.add(new String(name, StandardCharsets.UTF_8));
               return CompletableFuture.allOf();
             })
-        .thenApply(_ -> identifiers.contains("") ? ALL : createScope(catalog, identifiers, changesOnePartition(statement)));
+        .thenApply(
+            _ ->
+                identifiers.contains("")
+                    ? ALL
+                    : createScope(catalog, identifiers, changesOnePartition(statement)));
   }
 
   /**
@@ -78,24 +101,36 @@ record SchemaScope(@Nullable Set<String> names) {
    *
    * @param changesOnePartition whether it leaves the other partitions of a named table as they are
    */
-  static SchemaScope createScope(Catalog catalog, Set<String> usedNames, boolean changesOnePartition) {
-    if (catalog.tables().size() < CatalogDelta.MIN_TABLE_COUNT || catalog.tables().stream().anyMatch(SchemaScope::hasOldFormat)) {
+  static SchemaScope createScope(
+      Catalog catalog, Set<String> usedNames, boolean changesOnePartition) {
+    if (catalog.tables().size() < CatalogDelta.MIN_TABLE_COUNT
+        || catalog.tables().stream().anyMatch(SchemaScope::hasOldFormat)) {
       return ALL;
     }
-    List<Table> named = catalog.tables().stream().filter(table -> usedNames.contains(table.name().name())).toList();
+    List<Table> named =
+        catalog.tables().stream().filter(table -> usedNames.contains(table.name().name())).toList();
     // Only a read of all tables can find that the partitions have become uniform.
     if (named.stream().map(catalog::getPartitionRoot).anyMatch(Table::hasUnknownPartitionEffects)) {
       return ALL;
     }
-    List<Table> partitioned = named.stream().filter(table -> table.hasTrait(Trait.PARTITIONED)).toList();
+    List<Table> partitioned =
+        named.stream().filter(table -> table.hasTrait(Trait.PARTITIONED)).toList();
     Set<TableName> changedRoots =
-        changesOnePartition && partitioned.size() == 1 && !partitioned.getFirst().hasTrait(Trait.PARTITION)
+        changesOnePartition
+                && partitioned.size() == 1
+                && !partitioned.getFirst().hasTrait(Trait.PARTITION)
             ? Set.of()
-            : partitioned.stream().map(table -> catalog.getPartitionRoot(table).name()).collect(toSet());
+            : partitioned.stream()
+                .map(table -> catalog.getPartitionRoot(table).name())
+                .collect(toSet());
     List<Table> changed =
         Stream.concat(
                 named.stream().flatMap(table -> Stream.of(table, catalog.getPartitionRoot(table))),
-                catalog.tables().stream().filter(table -> !changedRoots.isEmpty() && changedRoots.contains(catalog.getPartitionRoot(table).name())))
+                catalog.tables().stream()
+                    .filter(
+                        table ->
+                            !changedRoots.isEmpty()
+                                && changedRoots.contains(catalog.getPartitionRoot(table).name())))
             .toList();
     Set<TableName> changedNames = changed.stream().map(Table::name).collect(toSet());
     var names = new HashSet<>(usedNames);
@@ -104,7 +139,8 @@ record SchemaScope(@Nullable Set<String> names) {
     catalog.tables().stream()
         .filter(table -> refersToAny(table, changedNames) || usesRoutines(catalog, table))
         .forEach(table -> names.add(table.name().name()));
-    // A name also selects the tables of other schemas, and each partition needs its top-level table.
+    // A name also selects the tables of other schemas, and each partition needs its top-level
+    // table.
     for (int previousCount = 0; names.size() > previousCount; ) {
       previousCount = names.size();
       for (Table table : catalog.tables()) {
@@ -119,11 +155,16 @@ record SchemaScope(@Nullable Set<String> names) {
   /** Tests whether the statement can change a row type that a table outside the scope contains. */
   boolean missesRowTypeUsers(SchemaChange change, ShardSchema before) {
     String statement = change.extractStatement();
-    return names != null && before.usesRowTypes() && hasTokens(statement, "alter", "table") && !changesOnePartition(statement);
+    return names != null
+        && before.usesRowTypes()
+        && hasTokens(statement, "alter", "table")
+        && !changesOnePartition(statement);
   }
 
   private static boolean changesOnePartition(String statement) {
-    return hasTokens(statement, "partition", "of") || hasTokens(statement, "attach", "partition") || hasTokens(statement, "detach", "partition");
+    return hasTokens(statement, "partition", "of")
+        || hasTokens(statement, "attach", "partition")
+        || hasTokens(statement, "detach", "partition");
   }
 
   private static boolean hasTokens(String sql, String... sequence) {
@@ -136,7 +177,8 @@ record SchemaScope(@Nullable Set<String> names) {
 
   private static boolean refersToAny(Table table, Set<TableName> names) {
     return table.parent() != null && names.contains(table.parent())
-        || !table.foreignKeys().isEmpty() && table.foreignKeys().stream().anyMatch(key -> names.contains(key.target()));
+        || !table.foreignKeys().isEmpty()
+            && table.foreignKeys().stream().anyMatch(key -> names.contains(key.target()));
   }
 
   /** Any new table can change the analysis of a function. */
@@ -144,11 +186,13 @@ record SchemaScope(@Nullable Set<String> names) {
     return table.hasTrait(Trait.TRIGGERS)
         || !catalog.routines().isEmpty()
             && !table.isDistributed()
-            && table.columns().stream().anyMatch(column -> Objects.toString(column.defaultExpression(), "").contains("("));
+            && table.columns().stream()
+                .anyMatch(column -> Objects.toString(column.defaultExpression(), "").contains("("));
   }
 
   private static boolean hasOldFormat(Table table) {
     return table.writeRules() == null && WriteRulesBuilder.needsRules(table)
-        || !table.globalIndexes().isEmpty() && table.globalIndexes().stream().anyMatch(index -> !index.hasOutbox());
+        || !table.globalIndexes().isEmpty()
+            && table.globalIndexes().stream().anyMatch(index -> !index.hasOutbox());
   }
 }

@@ -1,8 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.SqlText;
-import java.util.Collections;
-import java.util.ArrayList;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.catalog.View;
@@ -14,6 +12,8 @@ import io.kiloshard.sql.ddl.RoutineDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,7 +67,8 @@ record ShardSchema(
     relations = RelationList.copyOf(relations);
   }
 
-  static CompletableFuture<ShardSchema> readSchema(CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
+  static CompletableFuture<ShardSchema> readSchema(
+      CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
     return readSchema(access, shardId, change, SchemaScope.ALL);
   }
 
@@ -75,7 +76,11 @@ record ShardSchema(
       CatalogAccess access, int shardId, DdlStatement.SchemaChange change, SchemaScope scope) {
     Placement placement = change.placement();
     var arguments = new ArrayList<@Nullable String>();
-    Collections.addAll(arguments, change.table(), placement == null ? null : placement.parent(), IndexBuilder.NAME_PREFIX);
+    Collections.addAll(
+        arguments,
+        change.table(),
+        placement == null ? null : placement.parent(),
+        IndexBuilder.NAME_PREFIX);
     Set<String> names = scope.names();
     if (names != null) {
       arguments.add(SqlText.formatArray(names.stream()));
@@ -83,8 +88,8 @@ record ShardSchema(
     // Planning takes as long as the execution, and the second read of a change holds its locks.
     return access
         .queryWithGenericPlan(
-            shardId,
-            names == null ? QUERY : SCOPED_QUERY, arguments.toArray(String[]::new)).thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ShardSchema.class));
+            shardId, names == null ? QUERY : SCOPED_QUERY, arguments.toArray(String[]::new))
+        .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ShardSchema.class));
   }
 
   boolean hasTargetColumn(String name) {

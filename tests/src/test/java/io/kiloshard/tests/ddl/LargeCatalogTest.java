@@ -65,7 +65,10 @@ class LargeCatalogTest {
       List<List<String>> tables = cluster.queryShards(READ_TABLES);
       // A REVOKE may change anything, and so reads all tables.
       Sql.executeSql(connection, "REVOKE ALL ON unrelated.table_0 FROM PUBLIC");
-      assertThat(cluster.queryShards(READ_TABLES)).as(change).isEqualTo(tables).containsOnly(tables.getFirst());
+      assertThat(cluster.queryShards(READ_TABLES))
+          .as(change)
+          .isEqualTo(tables)
+          .containsOnly(tables.getFirst());
     }
   }
 
@@ -73,7 +76,9 @@ class LargeCatalogTest {
   void changeOfOneTableStoresNoOther() throws SQLException {
     Sql.executeSql(connection, "CREATE TABLE single (id int)", "ALTER TABLE single ADD note text");
 
-    assertThat(cluster.queryShards("SELECT jsonb_path_query_array(document::jsonb, '$.tables[*].name.name') FROM kiloshard.catalog"))
+    assertThat(
+            cluster.queryShards(
+                "SELECT jsonb_path_query_array(document::jsonb, '$.tables[*].name.name') FROM kiloshard.catalog"))
         .containsOnly(List.of("[\"single\"]"));
   }
 
@@ -87,14 +92,23 @@ class LargeCatalogTest {
           "DROP TABLE replaced",
           "CREATE TABLE visits (id int) WITH (shard_key = 'id')",
           "CREATE TABLE unrelated.replaced (id int) WITH (shard_key = 'id')");
-      Sql.executeSql(other, "SET search_path = public, unrelated", "INSERT INTO replaced SELECT generate_series(1, 100)");
+      Sql.executeSql(
+          other,
+          "SET search_path = public, unrelated",
+          "INSERT INTO replaced SELECT generate_series(1, 100)");
       cluster.killNode("agent-0");
       cluster.waitUntilReady();
       cluster.runCommand("shard", "add");
-      Sql.executeSql(connection, "INSERT INTO visits SELECT id FROM unrelated.replaced", "DROP TABLE unrelated.replaced");
+      Sql.executeSql(
+          connection,
+          "INSERT INTO visits SELECT id FROM unrelated.replaced",
+          "DROP TABLE unrelated.replaced");
 
       assertThat(Sql.queryLong(other, "SELECT count(*) FROM visits")).isEqualTo(100);
-      assertThat(Sql.queryRows(other, "SELECT table_name FROM kiloshard.tables WHERE table_name IN ('visits', 'replaced')"))
+      assertThat(
+              Sql.queryRows(
+                  other,
+                  "SELECT table_name FROM kiloshard.tables WHERE table_name IN ('visits', 'replaced')"))
           .containsExactly(List.of("visits"));
     }
   }

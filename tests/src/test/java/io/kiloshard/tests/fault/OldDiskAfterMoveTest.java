@@ -107,7 +107,7 @@ class OldDiskAfterMoveTest {
             "DROP OWNED BY kiloshard_mover; DROP ROLE kiloshard_mover",
             "DROP TABLE kiloshard.index_builds, kiloshard.round_markers CASCADE",
             "DROP TABLE kiloshard.catalog_tables",
-"DROP TABLE kiloshard.change_logs, kiloshard.change_chunks",
+            "DROP TABLE kiloshard.change_logs, kiloshard.change_chunks",
             "DROP FUNCTION kiloshard.begin_round, kiloshard.grant_row_access",
             "DROP TABLE kiloshard.snapshot_test; DROP SEQUENCE kiloshard.timestamp_ceiling",
             "ALTER TABLE kiloshard.decisions DROP timestamps",
