@@ -33,13 +33,15 @@ GRANT SELECT (version) ON kiloshard.catalog TO PUBLIC;
 
 -- Tells the inserted rows of an upsert from the updated ones. Must be volatile, to see the row.
 CREATE OR REPLACE FUNCTION kiloshard.is_inserted_row(relation oid, tuple_id tid) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   is_inserted boolean;
 BEGIN
-  IF (SELECT relispartition AND relkind = 'r' FROM pg_class WHERE oid = relation) THEN
-    EXECUTE format('SELECT xmax = 0 FROM %s WHERE ctid = $1', relation::regclass) INTO is_inserted USING tuple_id;
-  END IF;
-  RETURN is_inserted IS TRUE;
+  EXECUTE format('SELECT xmax = 0 FROM %s WHERE tableoid = $1 AND ctid = $2',
+                 CASE WHEN has_table_privilege(relation, 'SELECT')
+                       AND has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = relation), 'USAGE')
+                      THEN relation::regclass ELSE pg_partition_root(relation) END)
+     INTO is_inserted USING relation, tuple_id;
+  RETURN is_inserted;
 END
 $$;
