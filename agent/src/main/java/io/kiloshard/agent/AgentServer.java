@@ -19,11 +19,13 @@ import io.kiloshard.agent.server.AgentLoop;
 import io.kiloshard.agent.server.CeilingWait;
 import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.snapshot.ConstructedSnapshots;
+import io.kiloshard.agent.standby.ReportPriority;
 import io.kiloshard.agent.stream.ChangeLogService;
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.TimeSlice;
@@ -47,7 +49,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An agent process. It serves the shards whose primary the routing table assigns to it. */
-public final class AgentServer implements AutoCloseable {
+public final class AgentServer implements ReloadableServer {
   private final EventLoopGroup group;
 
   /** The loops of the shared page cache. Each starts its thread at its first task. */
@@ -114,6 +116,12 @@ public final class AgentServer implements AutoCloseable {
   }
 
   @Override
+  public void reloadConfig(ClusterConfig newConfig) {
+    metrics.reloadConfig(newConfig);
+    context.addUsers(newConfig.users());
+  }
+
+  @Override
   public void close() {
     shards.close();
     closeActions.reversed().forEach(Runnable::run);
@@ -142,6 +150,7 @@ public final class AgentServer implements AutoCloseable {
     context.addActivationHook(
         runtime -> getLoop(runtime.getEventLoop()).installShard(runtime, witness));
     ReplicatedPrimary.install(context);
+    ReportPriority.install(context);
     ShardMoves.install(context);
     IndexBuildSweeper.install(context);
     IndexFeed.install(context);
@@ -150,6 +159,7 @@ public final class AgentServer implements AutoCloseable {
     OldTransactionReporter.install(context);
     ActivityReporter.install(context);
     HealthMetrics.install(context);
+    AddedUsers.install(context);
     ArchiveService.install(context);
     ChangeLogService.install(context);
 

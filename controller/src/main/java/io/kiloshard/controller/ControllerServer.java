@@ -6,6 +6,7 @@ import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.controller.health.MachineMonitor;
 import io.kiloshard.controller.move.MoveScheduler;
 import io.kiloshard.controller.placement.LoadMonitor;
+import io.kiloshard.controller.redistribution.PlacementRunner;
 import io.kiloshard.controller.replication.PrimaryChange;
 import io.kiloshard.controller.replication.ReplicationManager;
 import io.kiloshard.controller.replication.StandbyRemoval;
@@ -19,6 +20,7 @@ import io.kiloshard.controller.status.StatusPage;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.RoutingTable;
@@ -36,7 +38,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The controller role. Every controller serves the admin API; the elected one carries out jobs. */
-public final class ControllerServer implements AutoCloseable {
+public final class ControllerServer implements ReloadableServer {
   static final String ELECTION_NAME = "controller";
 
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
@@ -99,6 +101,11 @@ public final class ControllerServer implements AutoCloseable {
   }
 
   @Override
+  public void reloadConfig(ClusterConfig newConfig) {
+    metrics.reloadConfig(newConfig);
+  }
+
+  @Override
   public void close() {
     loadSampler.interrupt();
     recordSaver.interrupt();
@@ -151,6 +158,10 @@ public final class ControllerServer implements AutoCloseable {
             Thread.ofVirtual().name("replication").start(replication::runAsLeader),
             Thread.ofVirtual().name("machine-monitor").start(machines::runAsLeader),
             Thread.ofVirtual().name("backup").start(backups::runAsLeader),
+            new PeriodicTask(
+                    ROUND_INTERVAL,
+                    new PlacementRunner(config, state, loadMonitor, client)::runStep)
+                .startThread("placement"),
             startJob("shard-creation", ROUND_INTERVAL, lifecycle::createShards),
             startJob("shard-removal", REMOVAL_INTERVAL, lifecycle::removeDrainedShards),
             new PeriodicTask(ROUND_INTERVAL, scheduler::runRound).startThread("move-scheduler"));

@@ -4,6 +4,7 @@ import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.health.SlowMachines;
@@ -23,6 +24,8 @@ import io.kiloshard.proxy.ddl.AnalysisUpgrade;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
 import io.kiloshard.proxy.ddl.MembershipService;
+import io.kiloshard.proxy.ddl.PlacementRequests;
+import io.kiloshard.proxy.ddl.PlacementService;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
@@ -46,10 +49,12 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A proxy process: the SQL port, and the clients of the shards, ID servers and metadata. */
-public final class ProxyServer implements AutoCloseable {
+public final class ProxyServer implements ReloadableServer {
+  private final AtomicReference<ClusterConfig> currentConfig;
   private final Duration drainTimeout;
   private final MetricsServer metrics;
   private final ClockSampler clockSampler;
@@ -60,6 +65,7 @@ public final class ProxyServer implements AutoCloseable {
   private final RpcServer rpcServer;
 
   private ProxyServer(ClusterConfig config, NodeConfig node) {
+    currentConfig = new AtomicReference<>(config);
     drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
     metrics = MetricsServer.start(config, node.name());
     var loops = new ProxyLoops(config, node);
@@ -94,7 +100,9 @@ public final class ProxyServer implements AutoCloseable {
     RpcSecurity security = RpcSecurity.from(config);
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
     controlClient = new ControlClient(security);
-    var slots = new ReplicationSlots(config, view, metadata, controlClient, metrics.getRegistry());
+    var slots =
+        new ReplicationSlots(
+            currentConfig::get, view, metadata, controlClient, metrics.getRegistry());
     Map<EventLoop, SessionServices> services =
         createServices(
             config,
@@ -103,12 +111,13 @@ public final class ProxyServer implements AutoCloseable {
             security,
             schemaCleaner,
             slots,
-            new ActivityGatherer(() -> config, view::getRoutingTable, controlClient));
+            new ActivityGatherer(currentConfig::get, view::getRoutingTable, controlClient));
     ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
         ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
     MembershipService.registerMethods(methods, config, shardClient);
+    PlacementService.registerMethods(methods, new OwnerSession(config, shardClient));
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
         new SqlListener(
@@ -129,6 +138,13 @@ public final class ProxyServer implements AutoCloseable {
 
   /** Lets open transactions finish, for at most {@code proxy_drain_millis}, and then stops. */
   @Override
+  public void reloadConfig(ClusterConfig newConfig) {
+    metrics.reloadConfig(newConfig);
+    currentConfig.set(newConfig);
+    listener.reloadConfig(newConfig);
+  }
+
+  @Override
   public void close() {
     metrics.setReadinessCheck(() -> false);
     try {
@@ -144,7 +160,7 @@ public final class ProxyServer implements AutoCloseable {
     metrics.close();
   }
 
-  private static Map<EventLoop, SessionServices> createServices(
+  private Map<EventLoop, SessionServices> createServices(
       ClusterConfig config,
       EventLoopGroup group,
       ClusterView view,
@@ -153,7 +169,7 @@ public final class ProxyServer implements AutoCloseable {
       ReplicationSlots slots,
       ActivityGatherer activityGatherer) {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
-    var ddlEngine = new DdlEngine();
+    var ddlEngine = new DdlEngine(new PlacementRequests(metadata));
     var settingResolver = new SettingResolver(config);
     var resultMemory = new ResultMemory(Runtime.getRuntime().maxMemory());
     var services = new HashMap<EventLoop, SessionServices>();

@@ -195,7 +195,7 @@ public final class RetainedSnapshots {
                     snapshots.canConstruct() ? Reason.SNAPSHOT_LOST : Reason.NO_TIMESTAMP_READS);
               }
               retainedCounter.increment();
-              cut.adoptSnapshot(snapshot.get().getName(), entry.unresolvedWrites);
+              cut.adoptSnapshot(snapshot.get().getName(), timestamp, entry.unresolvedWrites);
               return createReply(timestamp);
             });
   }
@@ -250,6 +250,15 @@ public final class RetainedSnapshots {
                   snapshot
                       .filter(_ -> entry.unresolvedWrites.stream().noneMatch(w -> w.overlaps(rows)))
                       .map(Snapshot::getName));
+    }
+
+    /** Returns null unless the snapshot is complete, and can serve all rows. */
+    public @Nullable Snapshot findSnapshot() {
+      return entry
+          .snapshot
+          .getNow(Optional.empty())
+          .filter(_ -> entry.unresolvedWrites.isEmpty())
+          .orElse(null);
     }
 
     @Override

@@ -98,7 +98,9 @@ final class Dispatcher {
   CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
     TimestampRead timestampRead = statement.timestampRead;
     CompletableFuture<ReadScope> admitted =
-        timestampRead == null ? null : timestampRead.admitCall(statement.reads, round, call);
+        timestampRead == null
+            ? null
+            : timestampRead.admitCall(statement.reads, round, shardId, buckets, call);
     if (admitted == null) {
       admitted = statement.reads.admitCall(round, shardId, call);
     }
@@ -481,7 +483,7 @@ final class Dispatcher {
     if (readScope == null) {
       return new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "the transaction's snapshot lacks these rows, because their bucket moved or a shard was unavailable");
+          "the transaction's snapshot lacks these rows, because they moved or a shard was unavailable");
     }
     if (readScope.cutId() != 0 && lastCall != null) {
       statement.refusedCutRead =
