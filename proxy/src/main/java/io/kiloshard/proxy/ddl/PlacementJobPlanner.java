@@ -155,7 +155,9 @@ record PlacementJobPlanner(Catalog catalog, ShardSchema schema, SchemaChange cha
   }
 
   private Catalog buildCatalog(Set<TableName> tablesWithForeignIds) {
-    return new CatalogBuilder(catalog, schema, schema, SchemaScope.ALL, change, tablesWithForeignIds).buildCatalog();
+    return new CatalogBuilder(
+            catalog, schema, schema, SchemaScope.ALL, change, tablesWithForeignIds)
+        .buildCatalog();
   }
 
   private void checkSource(Table table) {
