@@ -29,6 +29,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads held commits instead of importing snapshots, until they read at a timestamp |
 | [id-scheme](id-scheme.md) | Leased segments of time; the clock is only a hint |
 | [failover](failover.md) | Stock streaming replication, with commits waiting for all promotable standbys |
+| [drain-under-contention](drain-under-contention.md) | A drain admits the holders of locks that its transactions wait for |
 | [slow-primary](slow-primary.md) | Probes that load does not explain find a slow machine, and a drain returns its backlog to the proxies |
 | [backups-at-full-size](backups-at-full-size.md) | Agents archive, restores fetch on demand, and the archive stores its schedule |
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
@@ -76,6 +77,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the layout version |
 | [ddl-under-load](ddl-under-load.md) | A schema change invalidates only the plans and pages of its tables |
 | [ddl-during-growth](ddl-during-growth.md) | Moves follow ADD COLUMN, DROP TABLE and TRUNCATE, and a join locks the catalog late |
+| [growth-at-full-size](growth-at-full-size.md) | Each host's budget limits only its own work, and `shard add` moves buckets only to the new shards |
 | [move-throttle](move-throttle.md) | Moves use spare CPU time, and yield to late statements |
 | [placement-by-load](placement-by-load.md) | Plans use measured load and capacity |
 | [backups](backups.md) | A restore point pauses commits for two round trips |

@@ -25,7 +25,8 @@ public final class CapacityProbe {
   /** An agent probes one of its shards in each interval, whatever their number. */
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
-  private static final int SAMPLE_COUNT = 31;
+  /** At least two minutes, because a shared machine can be slow for seconds. */
+  private static final int SAMPLE_COUNT = 241;
 
   /** About 2 ms of CPU time, measured inside the server. */
   private static final String PROBE_SQL =

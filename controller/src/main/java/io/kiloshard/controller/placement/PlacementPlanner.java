@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,14 @@ public final class PlacementPlanner {
       weightsByShard.merge(owners[bucket], weights[bucket], Double::sum);
     }
     plan.targetsByBucket().forEach(this::assignBucket);
+  }
+
+  /** Keeps a plan by load from relieving a shard into one whose agent is in {@code slowAgentNames}. */
+  public PlacementPlanner excludeAgents(Set<String> slowAgentNames) {
+    List<Integer> healthyIds =
+        targetIds.stream().filter(id -> !slowAgentNames.contains(agentNames.get(id))).toList();
+    targetIds = healthyIds.isEmpty() ? targetIds : healthyIds;
+    return this;
   }
 
   /** A null {@code criterion} selects the load if enough has been measured, otherwise the count. */

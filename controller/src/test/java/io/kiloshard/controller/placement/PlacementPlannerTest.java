@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -123,6 +124,19 @@ class PlacementPlannerTest {
     var load = new ClusterLoad(counts, 60, Map.of());
     assertThat(placement).isEqualTo(PlacementPlanner.planGrowth(table, MovePlan.EMPTY, load));
     assertThat(computeMaxLoad(applyPlacement(table, placement), load)).isLessThan(1.2);
+  }
+
+  @Test
+  void movesNoBucketToASlowMachine() {
+    ClusterLoad load = createZipfLoad(1);
+    RoutingTable table = createTable(64, 0);
+    int targetId = planRebalance(table, load).targetsByBucket().values().iterator().next();
+    String agentName = table.findShard(targetId).orElseThrow().getPrimaryNode().agentName();
+
+    Placement placement =
+        new PlacementPlanner(table, MovePlan.EMPTY, load).excludeAgents(Set.of(agentName)).planRebalance(null);
+
+    assertThat(placement.targetsByBucket()).isNotEmpty().doesNotContainValue(targetId);
   }
 
   @Test
