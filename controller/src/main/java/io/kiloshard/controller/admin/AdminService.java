@@ -151,7 +151,9 @@ public final class AdminService {
     RoutingTable table = state.readFoundedTable();
     ClusterLoad load = loadMonitor.sampleLoad();
     Placement placement =
-        new PlacementPlanner(table, plan, load).excludeAgents(state.getCachedSlowMachines().reasonsByAgent().keySet()).planRebalance(request.criterion());
+        new PlacementPlanner(table, plan, load)
+            .excludeAgents(state.getCachedSlowMachines().reasonsByAgent().keySet())
+            .planRebalance(request.criterion());
     if (!request.dryRun()) {
       boolean isCreating = !ClusterState.listShards(table, ShardInfo.State.CREATING).isEmpty();
       updatePlan(

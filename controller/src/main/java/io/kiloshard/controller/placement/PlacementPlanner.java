@@ -91,7 +91,9 @@ public final class PlacementPlanner {
     plan.targetsByBucket().forEach(this::assignBucket);
   }
 
-  /** Keeps a plan by load from relieving a shard into one whose agent is in {@code slowAgentNames}. */
+  /**
+   * Keeps a plan by load from relieving a shard into one whose agent is in {@code slowAgentNames}.
+   */
   public PlacementPlanner excludeAgents(Set<String> slowAgentNames) {
     List<Integer> healthyIds =
         targetIds.stream().filter(id -> !slowAgentNames.contains(agentNames.get(id))).toList();

@@ -134,7 +134,9 @@ class PlacementPlannerTest {
     String agentName = table.findShard(targetId).orElseThrow().getPrimaryNode().agentName();
 
     Placement placement =
-        new PlacementPlanner(table, MovePlan.EMPTY, load).excludeAgents(Set.of(agentName)).planRebalance(null);
+        new PlacementPlanner(table, MovePlan.EMPTY, load)
+            .excludeAgents(Set.of(agentName))
+            .planRebalance(null);
 
     assertThat(placement.targetsByBucket()).isNotEmpty().doesNotContainValue(targetId);
   }
