@@ -30,7 +30,7 @@ cannot be found for deletion fails the job.
 
 | Hazard | Guard |
 |---|---|
-| The controller stalls while writes are held | The proxy owns the transaction, and ends it 600 ms after the lock |
+| The controller stalls while writes are held | The proxy owns the transaction, and ends it unless the last changes are copied within 1 s of the first held write |
 | The controller copies from or to a replaced primary | The last round stores the lock's ID on each shard, and the cutover checks it inside its transaction |
 | DDL or a move that did not wait | The cutover derives the plan again under the catalog lock, and each shard compares a digest of the table's files and layout |
 | A cancellation, or a second leader, races with the cutover | An error is recorded first, then the copies are dropped, which waits for a cutover's locks, and then the catalog decides the outcome |

@@ -37,7 +37,8 @@ public final class ChangeDecoder {
               ResponseBodies.readString(message.skipBytes(1 + Long.BYTES)),
               ByteBufUtil.getBytes(message.skipBytes(Integer.BYTES)));
       case 'R' -> {
-        relationsByOid.put(message.readInt(), readRelation(message));
+        PublishedRelation relation = readRelation(message);
+        relationsByOid.put(relation.oid(), relation);
         yield null;
       }
       default -> null;
@@ -51,6 +52,7 @@ public final class ChangeDecoder {
   private static PublishedRelation readRelation(ByteBuf message) {
     var relation =
         new PublishedRelation(
+            message.readInt(),
             new TableName(ResponseBodies.readString(message), ResponseBodies.readString(message)),
             message.readByte() == 'f',
             new ArrayList<>(),

@@ -5,7 +5,6 @@ import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.replication.ChangeEvent;
-import io.kiloshard.replication.ChangeSink;
 import io.kiloshard.replication.ChangedRows;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects the identities of a table's changed rows from the streams of all shards. Thread-safe.
  */
-final class ChangedKeys implements ChangeSink<ChangeEvent.RowChange> {
+final class ChangedKeys {
   /** Keeps each condition within the value lists of {@link ChangedRows}, for index lookups. */
   private static final int CHARACTERS_PER_CONDITION = 256 << 10;
 
@@ -43,20 +42,7 @@ final class ChangedKeys implements ChangeSink<ChangeEvent.RowChange> {
     this.unsearchableColumns = unsearchableColumns;
   }
 
-  @Override
-  public List<ChangeEvent.RowChange> selectChanges(ChangeEvent event) throws SQLException {
-    if (event instanceof ChangeEvent.Truncate truncate
-        && truncate.relations().stream().anyMatch(other -> other.name().equals(table.name()))) {
-      throw new SQLException("table " + table.name() + " was truncated");
-    }
-    return event instanceof ChangeEvent.RowChange change
-            && change.relation().name().equals(table.name())
-        ? List.of(change)
-        : List.of();
-  }
-
-  @Override
-  public synchronized void applyChange(ChangeEvent.RowChange change) throws SQLException {
+  synchronized void addChange(ChangeEvent.RowChange change) throws SQLException {
     if (identity.isEmpty()) {
       List<String> primaryKey = table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of());
       List<String> decoded = change.relation().identity();

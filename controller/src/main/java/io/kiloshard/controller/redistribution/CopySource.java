@@ -1,5 +1,10 @@
 package io.kiloshard.controller.redistribution;
 
+import org.jspecify.annotations.Nullable;
+import io.kiloshard.replication.PublishedRelation;
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.replication.ChangeSink;
 import io.kiloshard.controller.redistribution.CopyLayout.Projection;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.postgres.Queries;
@@ -18,12 +23,16 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /** One shard's rows of the table, under a series of snapshots whose differences are known. */
-final class CopySource {
+final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
   final ShardInfo shard;
   final List<Projection> projections;
   final PageScan scan;
   final RunningChecksum checksum;
   private final SnapshotFollower<ChangeEvent.RowChange> follower;
+  private final Table table;
+  private final int tableOid;
+  private final ChangedKeys changedKeys;
+  private @Nullable PublishedRelation checkedRelation;
   private Connection reader;
   private Connection previousReader;
   private long lastRangeNanos = System.nanoTime();
@@ -38,6 +47,8 @@ final class CopySource {
       long rangeNanos)
       throws SQLException {
     this.shard = shard;
+    this.changedKeys = changedKeys;
+    table = layout.plan().source();
     BucketSet buckets = layout.plan().getBuckets(shard.id());
     projections = layout.listProjections(buckets);
     reader = openReader(connections);
@@ -55,11 +66,14 @@ final class CopySource {
             stream,
             SourceSnapshot.querySnapshot(reader),
             sql -> Queries.execute(markerConnection, sql),
-            changedKeys);
-    scan = new PageScan(reader, layout.plan().source().name(), rangeNanos);
+            this);
+    tableOid =
+        Queries.queryValue(
+            reader, Integer.class, "SELECT ?::regclass::oid::int4", table.name().toSql());
+    scan = new PageScan(reader, table.name(), rangeNanos);
     checksum =
         new RunningChecksum(
-            layout.plan().source().name(),
+            table.name(),
             layout.formatValues(),
             layout.formatSourceRows(buckets),
             rangeNanos);
@@ -70,6 +84,31 @@ final class CopySource {
     connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     connection.setAutoCommit(false);
     return connection;
+  }
+
+  /** Goes by the OID, because the table or its schema can be renamed and renamed back. */
+  @Override
+  public List<ChangeEvent.RowChange> selectChanges(ChangeEvent event) throws SQLException {
+    if (event instanceof ChangeEvent.Truncate(List<PublishedRelation> relations)
+        && relations.stream().anyMatch(relation -> relation.oid() == tableOid)) {
+      throw new SQLException("table " + table.name() + " was truncated");
+    }
+    if (!(event instanceof ChangeEvent.RowChange change) || change.relation().oid() != tableOid) {
+      return List.of();
+    }
+    if (!change.relation().equals(checkedRelation)) {
+      List<String> names = change.relation().columns();
+      if (!table.columns().stream().map(Column::name).filter(names::contains).toList().equals(names)) {
+        throw new SQLException("the columns of table " + table.name() + " have changed");
+      }
+      checkedRelation = change.relation();
+    }
+    return List.of(change);
+  }
+
+  @Override
+  public void applyChange(ChangeEvent.RowChange change) throws SQLException {
+    changedKeys.addChange(change);
   }
 
   /** Returns the connection with the newest snapshot. */

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class PlacementAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementAttempt.class);
   private static final long MAX_CUTOVER_DELAY_MILLIS = 5000;
+  private static final long SLOW_OPENING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final PlacementRunner.Services services;
   private final PlacementJob job;
@@ -38,6 +39,9 @@ final class PlacementAttempt {
   private final long chunkNanos;
   private volatile List<ShardInfo> shards = List.of();
   private volatile PlacementJob progress;
+
+  /** Set while the replication slots are being created. */
+  private volatile @Nullable Long openingStartNanos;
 
   PlacementAttempt(
       PlacementRunner.Services services, PlacementJob job, ShardConnections connections) {
@@ -49,7 +53,11 @@ final class PlacementAttempt {
   }
 
   PlacementJob getProgress() {
-    return progress;
+    Long startNanos = openingStartNanos;
+    return startNanos != null && System.nanoTime() - startNanos > SLOW_OPENING_NANOS
+        ? job.withProgress(
+            Phase.COPYING, 0, 0, "the copy starts once the shards' open write transactions end")
+        : progress;
   }
 
   /** A connection to a replaced primary can hang. */
@@ -73,9 +81,11 @@ final class PlacementAttempt {
     var disks = new DiskCheck(plan, shards);
     checkDiskSpace(plan, disks);
     long startNanos = System.nanoTime();
+    openingStartNanos = startNanos;
     var copy =
         new TableCopy(
             plan, id, shards, connections, new CopyThrottle(services.client()), chunkNanos / 8);
+    openingStartNanos = null;
     long catchUpNanos = 0;
     long copyNanos = 0;
     while (!copy.isSummed()) {

@@ -13,11 +13,8 @@ public record PlacementCutover(PlacementJob job, PlacementPlan plan, UUID attemp
   /** Returns once the table's writes wait on all shards. */
   public static final String LOCK_METHOD = "placement.lock";
 
-  /** Takes {@link #lockId}, and returns after the commit. */
+  /** Takes {@link #lockId}, and returns after the commit. It fails if it comes too late. */
   public static final String COMMIT_METHOD = "placement.commit";
-
-  /** The proxy releases the locks unless {@link #COMMIT_METHOD} arrives within this time. */
-  public static final long CATCH_UP_TIMEOUT_MILLIS = 600;
 
   /** Starts the name of each table that an attempt creates in the schema {@code kiloshard}. */
   public static final String TABLE_PREFIX = "placement_";

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.TableName;
@@ -28,7 +29,9 @@ import java.util.stream.IntStream;
 
 /** Runs the steps of a {@link PlacementJob} that use the catalog, for the controller. */
 public final class PlacementService {
-  /** Writes wait for the drain of 750 ms, two such lock waits and the last catch-up. */
+  /** From the first held write to the end of the last catch-up. The schema change follows. */
+  private static final long HOLD_TIMEOUT_MILLIS = 1000;
+
   private static final Map<String, String> CUTOVER_SETTINGS = Map.of("lock_timeout", "200ms");
 
   private static final Map<String, String> PLAN_SETTINGS = Map.of("lock_timeout", "5s");
@@ -163,10 +166,11 @@ public final class PlacementService {
               return holdWrites(transaction, plan);
             })
         .thenCompose(
-            _ -> {
+            holdNanos -> {
               cutover.locked.complete(null);
+              long heldMillis = TimeUnit.NANOSECONDS.toMillis(Environment.getNanos() - holdNanos);
               return cutover.isCaughtUp.completeOnTimeout(
-                  false, PlacementCutover.CATCH_UP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                  false, HOLD_TIMEOUT_MILLIS - heldMillis, TimeUnit.MILLISECONDS);
             })
         .thenComposeAsync(
             isCaughtUp -> {
@@ -178,8 +182,8 @@ public final class PlacementService {
             transaction.access.gateway().getEventLoop());
   }
 
-  /** The lock mode lets the controller read the last changes. */
-  private static CompletableFuture<?> holdWrites(JobTransaction transaction, PlacementPlan plan) {
+  /** The lock mode lets the controller read the last changes. Returns when the hold began. */
+  private static CompletableFuture<Long> holdWrites(JobTransaction transaction, PlacementPlan plan) {
     CatalogAccess access = transaction.access;
     List<Integer> shardIds = transaction.getCatalog().shardIds();
     TableName name = plan.source().name();
@@ -201,10 +205,15 @@ public final class PlacementService {
               return new LockBlockers(access, tables)
                   .waitForVacuums(shardIds, transaction.planner.change());
             })
-        .thenCompose(_ -> access.drainTables(shardIds, tables))
         .thenCompose(
-            _ ->
-                executeOnMembers(transaction, "LOCK TABLE " + name.toSql() + " IN EXCLUSIVE MODE"));
+            _ -> {
+              long holdNanos = Environment.getNanos();
+              String lockSql = "LOCK TABLE " + name.toSql() + " IN EXCLUSIVE MODE";
+              return access
+                  .drainTables(shardIds, tables)
+                  .thenCompose(_ -> executeOnMembers(transaction, lockSql))
+                  .thenApply(_ -> holdNanos);
+            });
   }
 
   /**
@@ -270,6 +279,6 @@ public final class PlacementService {
     return new SqlException(
         SqlState.LOCK_NOT_AVAILABLE,
         "the last changes were not copied within %d ms"
-            .formatted(PlacementCutover.CATCH_UP_TIMEOUT_MILLIS));
+            .formatted(HOLD_TIMEOUT_MILLIS));
   }
 }

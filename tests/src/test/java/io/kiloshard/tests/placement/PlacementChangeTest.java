@@ -269,6 +269,29 @@ class PlacementChangeTest {
   }
 
   @Test
+  void keepsAWriteUnderAnotherSchemaName() throws Exception {
+    executeSql(
+        connection,
+        "CREATE SCHEMA shop",
+        "ALTER TABLE items SET SCHEMA shop",
+        "BEGIN",
+        "LOCK shop.items IN ACCESS SHARE MODE");
+    CompletableFuture<String> change =
+        startStatement(migration, "ALTER TABLE shop.items SET (shard_key = 'owner')");
+    fixture.waitForJob("is verified", job -> job.path("phase").asText().equals("CUTOVER"));
+    executeSql(
+        connection,
+        "ALTER SCHEMA shop RENAME TO store",
+        "DELETE FROM store.items WHERE id > 10",
+        "ALTER SCHEMA store RENAME TO shop",
+        "COMMIT");
+
+    assertThat(change.get()).isEqualTo(SUCCESS);
+    assertThat(queryLong(connection, "SELECT sum(id) FROM shop.items")).isEqualTo(55);
+    executeSql(connection, "DROP SCHEMA shop CASCADE");
+  }
+
+  @Test
   void startsAgainAfterARewrite() throws Exception {
     CompletableFuture<String> change = fixture.startHeldChange(migration, SHARD_SQL);
     executeSql(connection, "DELETE FROM items WHERE id % 2 = 0", "VACUUM FULL items");

@@ -1,5 +1,10 @@
 package io.kiloshard.tests.placement;
 
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import io.kiloshard.tests.harness.EmptyCluster;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +26,35 @@ class PlacementFaultTest {
   @Tag("long")
   void finishesAfterCrashesOfAPrimaryAnAgentAndZooKeeper() throws Exception {
     changePlacementAcross(1, List.of("shard-1", "agent-0", "metadata-0"));
+  }
+
+  @Test
+  @Tag("long")
+  void restoresABackupOfAnUnfinishedChangeToTheOldPlacement(@TempDir Path directory)
+      throws Exception {
+    String archive = directory.resolve("archive").toString();
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection migration = cluster.openConnection()) {
+      executeSql(migration, "CREATE TABLE items AS SELECT generate_series(1, 100000) AS id");
+      var _ =
+          new PlacementFixture(cluster)
+              .startHeldChange(migration, "ALTER TABLE items SET (shard_key = 'id')");
+      cluster.runCommand("backup", "create", "--to=" + archive);
+      cluster.runCommand("backup", "stop");
+      migration.abort(Runnable::run);
+    }
+    EmptyCluster empty = EmptyCluster.create();
+    try (TestCluster restored = empty.cluster()) {
+      restored.runCommand("backup", "restore", "--from=" + archive, "--port=" + empty.firstPort());
+      restored.runCommand("up");
+      var fixture = new PlacementFixture(restored);
+
+      waitUntil("the copies are dropped", () -> fixture.countCopies() == 0);
+      assertThat(fixture.getOptions("items")).isEqualTo("{}");
+      try (Connection connection = restored.openConnection()) {
+        assertThat(queryLong(connection, "SELECT count(*) FROM items")).isEqualTo(100_000);
+      }
+    }
   }
 
   private static void changePlacementAcross(int standbyCount, List<String> crashedNodes)
