@@ -16,6 +16,7 @@ public final class StatementStatistics {
   private final BitSet shardIds = new BitSet();
   private long rowCount;
   private int requestCount;
+  private int standbyReadCount;
   private long exchangedBytes;
   private List<String> stageSummaries = List.of();
 
@@ -42,9 +43,12 @@ public final class StatementStatistics {
             reply);
   }
 
-  void recordReply(int shardId, int replyRowCount) {
+  void recordReply(int shardId, ShardReply.Completed reply) {
     shardIds.set(shardId);
-    rowCount += replyRowCount;
+    if (reply.isFromStandby()) {
+      standbyReadCount++;
+    }
+    rowCount += reply.rows().rowCount();
     requestCount++;
   }
 
@@ -69,6 +73,7 @@ public final class StatementStatistics {
     shardIds.clear();
     rowCount = 0;
     requestCount = 0;
+    standbyReadCount = 0;
     exchangedBytes = 0;
     stageSummaries = List.of();
   }
@@ -97,6 +102,11 @@ public final class StatementStatistics {
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  /** Returns how many shard statements have run on standbys. */
+  public int getStandbyReadCount() {
+    return standbyReadCount;
   }
 
   public int getRequestCount() {
