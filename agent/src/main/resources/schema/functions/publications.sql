@@ -34,7 +34,7 @@ CREATE OR REPLACE FUNCTION kiloshard.describe_publications() RETURNS text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH publishable AS MATERIALIZED (
     SELECT * FROM kiloshard.list_publishable_tables()
-     WHERE EXISTS (SELECT FROM pg_publication WHERE pubname <> 'kiloshard_moves')),
+     WHERE EXISTS (SELECT FROM pg_publication WHERE pubname !~ '^kiloshard_(moves$|placement_)')),
   route AS (
     SELECT leaf.relid, jsonb_build_object(
              'name', pubname,
@@ -48,7 +48,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
       JOIN publishable target USING (relid)
      CROSS JOIN LATERAL (SELECT relid::oid FROM pg_partition_tree(target.relid) WHERE isleaf
                           UNION SELECT oid FROM pg_class WHERE oid = target.relid AND relkind = 'r') leaf
-     WHERE pubname <> 'kiloshard_moves')
+     WHERE pubname !~ '^kiloshard_(moves$|placement_)')
   SELECT jsonb_build_object(
     'shard_ids', (SELECT document::json -> 'shard_ids' FROM kiloshard.catalog),
     'tables', coalesce(jsonb_agg(jsonb_build_object(

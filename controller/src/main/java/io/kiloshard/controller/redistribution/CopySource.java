@@ -24,6 +24,12 @@ import java.util.concurrent.TimeUnit;
 
 /** One shard's rows of the table, under a series of snapshots whose differences are known. */
 final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
+  /**
+   * Starts the name of the slot and of its publication. That of bucket moves would also send every
+   * other table's changes, and the copied rows.
+   */
+  static final String STREAM_PREFIX = "kiloshard_placement_";
+
   final ShardInfo shard;
   final List<Projection> projections;
   final PageScan scan;
@@ -54,11 +60,19 @@ final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
     reader = openReader(connections);
     previousReader = openReader(connections);
     Connection markerConnection = connections.openSuperuserConnection(shard);
+    String streamName = STREAM_PREFIX + UUID.randomUUID().toString().replace("-", "");
+    // PostgreSQL 18 rejects UPDATE and DELETE while a replica identity has an unpublished column.
+    ShardConnections.executeScript(
+        markerConnection,
+        "CREATE PUBLICATION %s FOR TABLE %s%s"
+            .formatted(
+                streamName,
+                table.name().toSql(),
+                markerConnection.getMetaData().getDatabaseMajorVersion() >= 18
+                    ? " WITH (publish_generated_columns = stored)"
+                    : ""));
     var stream =
-        new ChangeStream(
-            connections.openReplicationConnection(shard),
-            "kiloshard_placement_" + UUID.randomUUID().toString().replace("-", ""),
-            "kiloshard_moves");
+        new ChangeStream(connections.openReplicationConnection(shard), streamName, streamName);
     Queries.execute(
         reader, "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(stream.createTemporarySlot()));
     follower =

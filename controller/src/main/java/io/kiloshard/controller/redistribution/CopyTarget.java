@@ -26,16 +26,24 @@ final class CopyTarget {
   /** The claim of a deleted row, for the key with the index {@code keyIndex}. */
   record Claim(int keyIndex, int bucket, String digest, String shardKey) {}
 
+  private record Writer(Connection connection, Lock lock) {}
+
   final ShardInfo shard;
   final Connection connection;
   private final CopyLayout layout;
-  private final Lock writeLock = new ReentrantLock();
+  private final Writer rowWriter;
+  private final Writer claimWriter;
   private final String storageVersion;
 
   /** Creates the empty copies. */
-  CopyTarget(ShardInfo shard, Connection connection, CopyLayout layout) throws SQLException {
+  CopyTarget(ShardInfo shard, ShardConnections connections, CopyLayout layout) throws SQLException {
     this.shard = shard;
-    this.connection = connection;
+    connection = connections.openMoverConnection(shard);
+    rowWriter = new Writer(connection, new ReentrantLock());
+    claimWriter =
+        layout.plan().claimKeys().isEmpty()
+            ? rowWriter
+            : new Writer(connections.openMoverConnection(shard), new ReentrantLock());
     this.layout = layout;
     String table = layout.plan().source().name().toSql();
     storageVersion = queryStorageVersion();
@@ -77,11 +85,12 @@ final class CopyTarget {
 
   /** Stores rows in the text format of COPY, and returns the time that took. Thread-safe. */
   long writeRows(Projection projection, byte[] rows) throws SQLException, InterruptedException {
-    writeLock.lockInterruptibly();
+    Writer writer = projection.copy().equals(layout.getRowCopy()) ? rowWriter : claimWriter;
+    writer.lock.lockInterruptibly();
     try {
       long startNanos = System.nanoTime();
       CopyIn copy =
-          connection
+          writer.connection
               .unwrap(PGConnection.class)
               .getCopyAPI()
               .copyIn(
@@ -91,7 +100,7 @@ final class CopyTarget {
       copy.endCopy();
       return System.nanoTime() - startNanos;
     } finally {
-      writeLock.unlock();
+      writer.lock.unlock();
     }
   }
 

@@ -207,13 +207,20 @@ public final class PlacementRunner {
                 connection,
                 "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND pid <> pg_backend_pid()",
                 ShardConnections.APPLICATION_NAME);
-            for (String name :
+            // A copy must not outlast its publication, whose changes it would miss.
+            for (String dropSql :
                 Queries.queryColumn(
                     connection,
                     String.class,
-                    "SELECT oid::regclass::text FROM pg_class WHERE relnamespace = to_regnamespace('kiloshard') AND relkind = 'r' AND starts_with(relname, ?)",
-                    PlacementCutover.TABLE_PREFIX)) {
-              executeScript(connection, "DROP TABLE IF EXISTS " + name);
+                    """
+                    SELECT 'DROP TABLE IF EXISTS ' || oid::regclass FROM pg_class
+                     WHERE relnamespace = to_regnamespace('kiloshard') AND relkind = 'r' AND starts_with(relname, ?)
+                     UNION ALL
+                    SELECT format('DROP PUBLICATION IF EXISTS %I', pubname) FROM pg_publication WHERE starts_with(pubname, ?)
+                     ORDER BY 1 DESC""",
+                    PlacementCutover.TABLE_PREFIX,
+                    CopySource.STREAM_PREFIX)) {
+              executeScript(connection, dropSql);
             }
           });
     }

@@ -90,7 +90,7 @@ final class TableCopy {
   private void openShard(ShardInfo shard, ShardConnections connections, long rangeNanos)
       throws SQLException {
     BucketSet buckets = plan.getBuckets(shard.id());
-    var target = new CopyTarget(shard, connections.openMoverConnection(shard), layout);
+    var target = new CopyTarget(shard, connections, layout);
     checksumsByTarget.put(
         target,
         new RunningChecksum(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     expression
  */
 public record PublicationStatement(String script, String commandTag) {
-  private static final String INTERNAL_NAME = "kiloshard_moves";
+  private static final Pattern INTERNAL_NAME = Pattern.compile("kiloshard_(moves$|placement_)");
   private static final Pattern KEYWORD = Pattern.compile("(?i)\\bpublication\\b");
   private static final Pattern COMMENT = Pattern.compile("kiloshard: \\(buckets='([^']*)'\\)");
   private static final Set<String> OPTIONS = Set.of("publish", "publish_via_partition_root");
@@ -142,9 +142,9 @@ public record PublicationStatement(String script, String commandTag) {
   }
 
   private static String formatName(String name) {
-    if (name.equals(INTERNAL_NAME)) {
+    if (INTERNAL_NAME.matcher(name).lookingAt()) {
       throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "the name " + INTERNAL_NAME + " is reserved");
+          SqlState.INSUFFICIENT_PRIVILEGE, "the name " + name + " is reserved");
     }
     return SqlText.quoteIdentifier(name);
   }

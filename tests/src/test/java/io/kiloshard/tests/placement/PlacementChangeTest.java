@@ -240,6 +240,8 @@ class PlacementChangeTest {
   void cancellationLeavesTheTableAsItWas() throws Exception {
     CompletableFuture<String> change = fixture.startHeldChange(migration, SHARD_SQL);
     assertThat(cluster.runCommand("status")).containsPattern("items +shard_key = 'owner' +COPYING");
+    assertThat(cluster.runPostgresProgram("pg_dump", "", "--schema-only"))
+        .doesNotContain("placement");
     migration.unwrap(PGConnection.class).cancelQuery();
     assertThat(change.get()).isEqualTo("57014");
     assertUnchanged();
