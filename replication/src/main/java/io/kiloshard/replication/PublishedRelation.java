@@ -9,4 +9,8 @@ import java.util.List;
  * @param identity the columns whose old values an update or a delete has
  */
 public record PublishedRelation(
-    int oid, TableName name, boolean hasFullIdentity, List<String> columns, List<String> identity) {}
+    int oid,
+    TableName name,
+    boolean hasFullIdentity,
+    List<String> columns,
+    List<String> identity) {}

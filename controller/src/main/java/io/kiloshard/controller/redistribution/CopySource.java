@@ -1,18 +1,17 @@
 package io.kiloshard.controller.redistribution;
 
-import org.jspecify.annotations.Nullable;
-import io.kiloshard.replication.PublishedRelation;
-import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.Table;
-import io.kiloshard.replication.ChangeSink;
 import io.kiloshard.controller.redistribution.CopyLayout.Projection;
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.replication.ChangeEvent;
+import io.kiloshard.replication.ChangeSink;
 import io.kiloshard.replication.ChangeStream;
 import io.kiloshard.replication.PageScan;
+import io.kiloshard.replication.PublishedRelation;
 import io.kiloshard.replication.RunningChecksum;
 import io.kiloshard.replication.SnapshotFollower;
 import io.kiloshard.replication.SourceSnapshot;
@@ -21,6 +20,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's rows of the table, under a series of snapshots whose differences are known. */
 final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
@@ -87,10 +87,7 @@ final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
     scan = new PageScan(reader, table.name(), rangeNanos);
     checksum =
         new RunningChecksum(
-            table.name(),
-            layout.formatValues(),
-            layout.formatSourceRows(buckets),
-            rangeNanos);
+            table.name(), layout.formatValues(), layout.formatSourceRows(buckets), rangeNanos);
   }
 
   private Connection openReader(ShardConnections connections) throws SQLException {
@@ -112,7 +109,11 @@ final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
     }
     if (!change.relation().equals(checkedRelation)) {
       List<String> names = change.relation().columns();
-      if (!table.columns().stream().map(Column::name).filter(names::contains).toList().equals(names)) {
+      if (!table.columns().stream()
+          .map(Column::name)
+          .filter(names::contains)
+          .toList()
+          .equals(names)) {
         throw new SQLException("the columns of table " + table.name() + " have changed");
       }
       checkedRelation = change.relation();

@@ -90,7 +90,8 @@ final class CopyTarget {
     try {
       long startNanos = System.nanoTime();
       CopyIn copy =
-          writer.connection
+          writer
+              .connection
               .unwrap(PGConnection.class)
               .getCopyAPI()
               .copyIn(

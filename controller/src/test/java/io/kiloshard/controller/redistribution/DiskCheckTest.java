@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kiloshard.controller.placement.ClusterLoad;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.placement.PlacementPlan;
+import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
@@ -54,12 +54,27 @@ class DiskCheckTest {
   private static DiskCheck createCheck(Table.Kind kind, String secondHost) {
     var table =
         new Table(
-            new TableName("public", "items"), kind, "id", null, null, List.of(), List.of(), false, false,
-            List.of(), List.of(), List.of(), List.of(), List.of());
+            new TableName("public", "items"),
+            kind,
+            "id",
+            null,
+            null,
+            List.of(),
+            List.of(),
+            false,
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
     BucketSet evenBuckets = BucketSet.fromPredicate(bucket -> bucket % 2 == 0);
     var plan =
         new PlacementPlan(
-            table, table, Map.of(0, evenBuckets, 1, BucketSet.ALL.subtract(evenBuckets)), List.of());
+            table,
+            table,
+            Map.of(0, evenBuckets, 1, BucketSet.ALL.subtract(evenBuckets)),
+            List.of());
     return new DiskCheck(plan, List.of(createShard(0, "host"), createShard(1, secondHost)));
   }
 

@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.placement.PlacementCutover;
@@ -183,7 +183,8 @@ public final class PlacementService {
   }
 
   /** The lock mode lets the controller read the last changes. Returns when the hold began. */
-  private static CompletableFuture<Long> holdWrites(JobTransaction transaction, PlacementPlan plan) {
+  private static CompletableFuture<Long> holdWrites(
+      JobTransaction transaction, PlacementPlan plan) {
     CatalogAccess access = transaction.access;
     List<Integer> shardIds = transaction.getCatalog().shardIds();
     TableName name = plan.source().name();
@@ -278,7 +279,6 @@ public final class PlacementService {
   private static SqlException createCatchUpError() {
     return new SqlException(
         SqlState.LOCK_NOT_AVAILABLE,
-        "the last changes were not copied within %d ms"
-            .formatted(HOLD_TIMEOUT_MILLIS));
+        "the last changes were not copied within %d ms".formatted(HOLD_TIMEOUT_MILLIS));
   }
 }

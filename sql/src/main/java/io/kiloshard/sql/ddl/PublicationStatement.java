@@ -143,8 +143,7 @@ public record PublicationStatement(String script, String commandTag) {
 
   private static String formatName(String name) {
     if (INTERNAL_NAME.matcher(name).lookingAt()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "the name " + name + " is reserved");
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "the name " + name + " is reserved");
     }
     return SqlText.quoteIdentifier(name);
   }

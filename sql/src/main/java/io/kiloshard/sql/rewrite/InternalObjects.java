@@ -66,7 +66,9 @@ public final class InternalObjects {
         relationName,
         "pg_class.relname pg_tables.tablename pg_indexes.indexname"
             + " pg_trigger.tgname triggers.trigger_name");
-    addConditions("!~ '^kiloshard_(moves$|placement_)'", "pg_publication.pubname pg_publication_tables.pubname");
+    addConditions(
+        "!~ '^kiloshard_(moves$|placement_)'",
+        "pg_publication.pubname pg_publication_tables.pubname");
     addConditions(
         "|| '.' || @.tablename IN (SELECT (entry #>> '{name,schema}') || '.' || (entry #>> '{name,name}')"
             + " FROM kiloshard.list_publishable_tables())",

@@ -1,19 +1,19 @@
 package io.kiloshard.tests.placement;
 
-import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.core.testing.Polling.waitUntil;
-import io.kiloshard.tests.harness.EmptyCluster;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.tests.harness.EmptyCluster;
 import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A placement change outlasts the crash of each node, and loses no write. */
 class PlacementFaultTest {

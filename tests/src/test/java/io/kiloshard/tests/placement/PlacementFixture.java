@@ -58,6 +58,9 @@ record PlacementFixture(TestCluster cluster) {
   }
 
   int countCopies() throws SQLException {
-    return cluster.queryShards("SELECT FROM pg_class WHERE relname ~ '^placement_' UNION ALL SELECT FROM pg_publication WHERE pubname ~ 'placement'").size();
+    return cluster
+        .queryShards(
+            "SELECT FROM pg_class WHERE relname ~ '^placement_' UNION ALL SELECT FROM pg_publication WHERE pubname ~ 'placement'")
+        .size();
   }
 }
