@@ -240,6 +240,8 @@ class PlacementChangeTest {
   void cancellationLeavesTheTableAsItWas() throws Exception {
     CompletableFuture<String> change = fixture.startHeldChange(migration, SHARD_SQL);
     assertThat(cluster.runCommand("status")).containsPattern("items +shard_key = 'owner' +COPYING");
+    assertThat(cluster.runPostgresProgram("pg_dump", "", "--schema-only"))
+        .doesNotContain("placement");
     migration.unwrap(PGConnection.class).cancelQuery();
     assertThat(change.get()).isEqualTo("57014");
     assertUnchanged();
@@ -266,6 +268,29 @@ class PlacementChangeTest {
 
     assertThat(addition.get()).isEqualTo(SUCCESS);
     assertThat(fixture.getOptions("items")).isEqualTo("{shard_key=owner}");
+  }
+
+  @Test
+  void keepsAWriteUnderAnotherSchemaName() throws Exception {
+    executeSql(
+        connection,
+        "CREATE SCHEMA shop",
+        "ALTER TABLE items SET SCHEMA shop",
+        "BEGIN",
+        "LOCK shop.items IN ACCESS SHARE MODE");
+    CompletableFuture<String> change =
+        startStatement(migration, "ALTER TABLE shop.items SET (shard_key = 'owner')");
+    fixture.waitForJob("is verified", job -> job.path("phase").asText().equals("CUTOVER"));
+    executeSql(
+        connection,
+        "ALTER SCHEMA shop RENAME TO store",
+        "DELETE FROM store.items WHERE id > 10",
+        "ALTER SCHEMA store RENAME TO shop",
+        "COMMIT");
+
+    assertThat(change.get()).isEqualTo(SUCCESS);
+    assertThat(queryLong(connection, "SELECT sum(id) FROM shop.items")).isEqualTo(55);
+    executeSql(connection, "DROP SCHEMA shop CASCADE");
   }
 
   @Test
