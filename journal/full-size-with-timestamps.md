@@ -67,3 +67,13 @@ Not run: `marketplace`, one huge merchant, twice the ceiling, and the old code o
 ### The scripts
 
 Each of 40 generators would have scanned the billion orders twice for the audit, so `bench totals` now does that once. A rehearsal on 8 VMs found that, and that 320 COPY streams would exceed the shards' backends.
+
+## The second run
+
+The changes since aim at the slow machines: larger batches and fewer packets under a backlog, a wider clock, listings that do not refresh without end, and a growth that moves buckets only to the new shards.
+One host cannot show what they gain, because a packet costs it 6 µs instead of over 100. So the same layout runs the old and the new code in turn, with 100 million orders to shorten the load. It should show:
+
+1. whether the slowest VMs now serve more under a backlog, and what is next;
+2. whether `rebalance` relieves them;
+3. whether a growth ends, and the cluster recovers from a failover;
+4. the traffic that the first run left out.
