@@ -36,7 +36,29 @@ cannot be found for deletion fails the job.
 | A cancellation, or a second leader, races with the cutover | An error is recorded first, then the copies are dropped, which waits for a cutover's locks, and then the catalog decides the outcome |
 | An older snapshot reads the new files, which hold an unfinished copy for it | Each agent remembers the changed tables, and refuses such a snapshot for those tables only. Keeping the old files readable would need two placements in the planner |
 
+## Measurements
+
+`benchmarks/placement-change`, 4 shards, 2 million rows, no throttle. Each figure is one run on a 32-core host at a load of 40 to 75, so only the CPU times are comparable.
+
+| Rows a second for each shard | Unsharded to sharded | To a key with claims | Back |
+|---|--:|--:|--:|
+| The moves' publication of all tables, one writer for each shard | 24,897 | 19,310 | 39,146 |
+| A publication of the table alone, and a second writer for claims | 30,499 | 43,574 | 7,311 |
+| The same again | 34,749 | 20,358 | 36,319 |
+| CPU of the shards in that run, µs for each row | 12.5 | 21.1 | 10.0 |
+
+The run with 7,311 also had an update of 2,517 ms, while its cutover took 635 ms and its checksums 10 times as long as usual; the cause was not found. The slowest update of the 12 other changes took 575 ms.
+The gain of the second row is within the noise. It stays because the first would send every write of the cluster, and every copied row again, to the controller.
+
+**The target of 100,000 rows a second for each shard is missed here.** It would take 1.0 to 2.1 cores of each shard. The copy was 69 to 86% of the time, the checksums 8 to 21%, and the cutover under 2%. What stands in the way, by reading the code:
+a source does not read while its rows are written, an unsharded table has one reader, and the controller runs with the C1 compiler only. On 64 shards, each COPY would have only about 60 rows.
+
+The main job at 2,000 operations a second had a p99 of 18.0 ms before a throttled change of 400,000 rows, 11.1 ms during it and 14.5 ms after it, in the median second. The host's noise exceeds any effect.
+
+`bin/verify --duration 120` with `FAULTS=kill,pause,switchover,placement` and standbys checked 665,439 operations under 44 faults, 10 switchovers and 35 placement changes, and found no violation.
+
 ## Wrong guesses
 
 - The cutover waited forever for a "long transaction" on a table with a trigger. It was its own: reading the schema prints the trigger, which keeps a lock on the table.
 - A cursor was expected to delay the cutover. A small result is read whole at DECLARE, and holds no lock.
+- Changes were first selected by the table's name. A schema that is renamed and renamed back would have hidden the writes in between, so they are selected by OID.

@@ -26,12 +26,12 @@ final class ChangedKeys {
 
   private static final int CHARACTERS_PER_VALUE = 16;
 
-  /** About a million integer keys. */
-  private static final long MAX_CHARACTER_COUNT = 32 << 20;
+  /** About 500,000 integer keys, which take a third of the controller's heap. */
+  private static final long MAX_CHARACTER_COUNT = 12 << 20;
 
   private final Table table;
   private final Set<String> unsearchableColumns;
-  private final Set<Map<String, @Nullable String>> keys = new HashSet<>();
+  private final Set<List<@Nullable String>> keys = new HashSet<>();
   private List<String> identity = List.of();
   private boolean isPrimaryKey;
   private long characterCount;
@@ -59,10 +59,10 @@ final class ChangedKeys {
   }
 
   private void addKey(Map<String, @Nullable String> row) {
-    Map<String, @Nullable String> key = HashMap.newHashMap(identity.size());
-    identity.forEach(name -> key.put(name, row.get(name)));
+    var key = new ArrayList<@Nullable String>(identity.size());
+    identity.forEach(name -> key.add(row.get(name)));
     if (keys.add(key)) {
-      for (String value : key.values()) {
+      for (String value : key) {
         characterCount += CHARACTERS_PER_VALUE + Objects.requireNonNullElse(value, "").length();
       }
     }
@@ -84,9 +84,13 @@ final class ChangedKeys {
             .limit(Math.ceilDiv(characterCount, CHARACTERS_PER_CONDITION))
             .toList();
     var usedGroups = new HashSet<ChangedRows>();
-    for (Map<String, @Nullable String> key : keys) {
-      ChangedRows group = groups.get(groups.getFirst().computeHash(key) % groups.size());
-      group.addRow(key);
+    var row = new HashMap<String, @Nullable String>();
+    for (List<@Nullable String> key : keys) {
+      for (int index = 0; index < key.size(); index++) {
+        row.put(identity.get(index), key.get(index));
+      }
+      ChangedRows group = groups.get(groups.getFirst().computeHash(row) % groups.size());
+      group.addRow(row);
       usedGroups.add(group);
     }
     var conditions = new ArrayList<String>();

@@ -39,7 +39,8 @@ import org.postgresql.copy.CopyOut;
 final class TableCopy {
   static final String DATA_CORRUPTED = "XX001";
 
-  private static final int MAX_BUFFERED_BYTES = 2 << 20;
+  /** For all sources together. The buffers take up to three times as much of the heap. */
+  private static final int MAX_BUFFERED_BYTES = 32 << 20;
 
   private final PlacementPlan plan;
   private final CopyLayout layout;
@@ -221,7 +222,7 @@ final class TableCopy {
         rowCount++;
         bufferedBytes += routeRow(row, buffers);
       }
-      if (row == null || bufferedBytes >= MAX_BUFFERED_BYTES) {
+      if (row == null || bufferedBytes >= MAX_BUFFERED_BYTES / sources.size()) {
         if (isCharged) {
           throttle.chargeStatement(source.shard, System.nanoTime() - readStartNanos);
         }

@@ -131,6 +131,21 @@ class PlacementChangeTest {
   }
 
   @Test
+  void followsABulkWriteThatNeedsSeveralConditions() throws Exception {
+    CompletableFuture<String> change = fixture.startHeldChange(migration, SHARD_SQL);
+    executeSql(
+        connection,
+        "INSERT INTO items SELECT n, 1 FROM generate_series(2001, 30000) n",
+        "UPDATE items SET owner = id % 1000");
+    fixture.resumeCopy();
+
+    assertThat(change.get()).isEqualTo(SUCCESS);
+    assertThat(queryRows(connection, "SELECT count(*), sum(owner) FROM items"))
+        .containsExactly(List.of("30000", "14985000"));
+    assertThat(queryLong(connection, "SELECT owner FROM items WHERE id = 29777")).isEqualTo(777);
+  }
+
+  @Test
   void keepsTheDefinitionAndTheValues() throws Exception {
     executeSql(
         connection,
@@ -304,7 +319,7 @@ class PlacementChangeTest {
   }
 
   @Test
-  void takesTurnsWithBucketMoves() throws Exception {
+  void excludesBucketMovesAndObeysTheirPause() throws Exception {
     CompletableFuture<String> change = fixture.startHeldChange(migration, SHARD_SQL);
     CompletableFuture<String> move =
         CompletableFuture.supplyAsync(
