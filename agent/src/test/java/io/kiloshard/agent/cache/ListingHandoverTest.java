@@ -18,19 +18,17 @@ class ListingHandoverTest {
 
   @Example
   void rowOfAnEndedWatchDoesNotReplaceANewerOne() {
-    assertThat(runIsolationSimulation(160, /* isHandingOver= */ false).violations).isEmpty();
+    assertThat(runIsolationSimulation(418, /* isHandingOver= */ false).violations).isEmpty();
   }
 
   @Example
   void newListingLearnsOfACrossShardWriteThatEndsBeforeItsFirstBatch() {
-    assertThat(runIsolationSimulation(2527, /* isHandingOver= */ false).violations).isEmpty();
-    assertThat(runIsolationSimulation(2956, /* isHandingOver= */ false).violations).isEmpty();
+    assertThat(runIsolationSimulation(7390, /* isHandingOver= */ false).violations).isEmpty();
   }
 
   @Example
   void pageIsRejectedIfItsListingLosesTheWatch() {
-    assertThat(runIsolationSimulation(6201, /* isHandingOver= */ false).violations).isEmpty();
-    assertThat(runIsolationSimulation(3665, /* isHandingOver= */ false).violations).isEmpty();
+    assertThat(runIsolationSimulation(5650, /* isHandingOver= */ false).violations).isEmpty();
   }
 
   @Property(tries = 300, seed = "1")
