@@ -66,15 +66,13 @@ public final class AgentLoop {
             () -> AgentLoad.measureDemand(agent, loop),
             hostUtilization);
     pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
-    // The pacer would count the polling as load. The backends of other loops use this loop's CPU.
-    boolean isOnlyLoop = AgentLoad.countHostLoops(agent) == 1;
+    // The pacer would count the polling as load.
     BusyPoller.install(
         loop,
         config,
         () ->
             pinner.getCpu() != LoopPinner.NO_CPU
-                && pacer.getIntervalNanos() == 0
-                && (isOnlyLoop || !pacer.isHostBusy()));
+                && pacer.getIntervalNanos() == 0);
   }
 
   /** Registers the request services of a shard that this loop owns. Blocks the caller. */
