@@ -106,7 +106,8 @@ Two changes were measured by themselves only on an overloaded host, with one run
 | Timestamps without a commit between them share one file: two point reads, 32 clients (cuts had 8,400) | 3,400 | 13,300 |
 | A hot key shortens the history from 250 ms to as little as 20 ms: the hot row's rate beside scatter reads ÷ its rate alone | 0.81, 0.60 | 0.79 |
 
-The second shows no gain beyond that noise, and needs a measurement on a quiet host. The tables above include it (7753f5c5). It can also make a long statement of several rounds run twice, since its retention comes after 100 ms.
+The tables above include the second (7753f5c5), which was later removed. Switched on and off in one cluster of a busy host, beside 50 scatter reads a second, it changed a hot row's rate of transactions
+from 1,145 to 1,117 a second (13 pairs of 3 s, between 227 and 1,840). That of its autocommit updates went from 7,840 to 7,880 (11 pairs of 6 s). A much faster row might gain. The cost was certain: a long statement of several rounds could run twice.
 
 ## Tests
 

@@ -45,7 +45,7 @@ public final class TimestampHistory {
   private BucketSet ownedBuckets = BucketSet.EMPTY;
   private long lastMoveTimestamp;
   private long longCommitEndTimestamp;
-  private Consumer<WriteSet> commitListener = _ -> {};
+  private Runnable commitListener = () -> {};
 
   TimestampHistory(ShardClock clock) {
     this.clock = clock;
@@ -53,7 +53,7 @@ public final class TimestampHistory {
   }
 
   /** Sets what runs after the end of each commit. */
-  public void setCommitListener(Consumer<WriteSet> listener) {
+  public void setCommitListener(Runnable listener) {
     commitListener = listener;
   }
 
@@ -120,7 +120,7 @@ public final class TimestampHistory {
         longCommitEndTimestamp = clock.getLastTimestamp();
       }
       commit.end.complete(null);
-      commitListener.accept(writes);
+      commitListener.run();
     };
   }
 

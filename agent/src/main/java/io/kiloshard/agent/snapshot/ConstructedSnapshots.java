@@ -254,7 +254,6 @@ public final class ConstructedSnapshots {
    */
   public CompletableFuture<Optional<Snapshot>> constructSnapshot(
       long timestamp, Footprint rows, CompletableFuture<?> earlierCommits) {
-    historyLength.recordReadAge(isolation.getClock().getLastTimestamp() - timestamp);
     if (holders.isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -327,19 +326,8 @@ public final class ConstructedSnapshots {
     return failure == null;
   }
 
-  private void recordCommit(WriteSet writes) {
-    if (holders.isEmpty()) {
-      return;
-    }
-    if (historyLength.isLeased()) {
-      saveBaseIfDue();
-    } else if (!hasStandbyReads() && historyLength.recordCommit(writes) && !isIdle()) {
-      replaceOldestHolder();
-    }
-  }
-
-  private void saveBaseIfDue() {
-    if (++commitCount > maxXidCount / XID_COUNT_DIVISOR) {
+  private void recordCommit() {
+    if (!holders.isEmpty() && historyLength.isLeased() && ++commitCount > maxXidCount / XID_COUNT_DIVISOR) {
       commitCount = 0;
       LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
       holders.forEach(holder -> holder.saveBase(hasCommitsUpTo));
@@ -380,7 +368,6 @@ public final class ConstructedSnapshots {
     }
     if (holders.size() < CURRENT_HOLDER_COUNT && countHolders() < maxHolderCount) {
       holders.add(new SnapshotHolder(pool, isolation.getClock(), Objects.requireNonNull(layout)));
-      historyLength.recordNewHolder();
       openStandbyHolders();
     }
   }
