@@ -92,7 +92,13 @@ public final class BatchSizer {
   void recordSample(BlockReads reads, long statementCount) {
     double diskMillis = previousReads == null ? 0 : reads.computeDiskMillisSince(previousReads);
     double size = DISK_MILLIS_PER_BATCH * (statementCount - previousStatementCount) / diskMillis;
-    batchSize = (int) Math.clamp(size, 2, MAX_BATCH_SIZE);
+    boolean isDiskBoundSample =
+        diskMillis >= MIN_DISK_MILLIS && size < (isDiskBound ? 2 * MIN_BATCH_SIZE : MIN_BATCH_SIZE);
+    // A long statement reports all its reads when it ends, so one sample proves nothing.
+    isDiskBound = isDiskBoundSample && hadDiskBoundSample;
+    hadDiskBoundSample = isDiskBoundSample;
+    batchSize =
+        isDiskBound ? MAX_BATCH_SIZE : (int) Math.clamp(size, MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     previousReads = reads;
     previousStatementCount = statementCount;
   }
