@@ -20,6 +20,7 @@ settings:
 # Memory, WAL and vacuum limits are computed from each host. Entries here override them.
 postgresql:
   shared_buffers: 16GB # of 64 GB; the default divides that between the primary and the standby
+  wal_compression: lz4 # a third less WAL once the data exceeds memory; needs a build with LZ4
 
 nodes:
   - {name: metadata-0, role: metadata, host: control0.example.com}

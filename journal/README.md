@@ -106,6 +106,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [jit-options](jit-options.md) | A trap limit made lambdas slow, and compilers starved cold processes |
 | [aot-cache](aot-cache.md) | The distribution has trained classes and profiles, which raise the rate of the first 10 s by half |
 | [disk-bound-batches](disk-bound-batches.md) | A batch reads its pages serially, so cold data needs concurrent batches |
+| [beyond-memory](beyond-memory.md) | Repeated reads get their own queue, and the page cache reads no rows ahead from disk |
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |
 | [hot-rows](hot-rows.md) | Waiters for a row queue in the agent, without a backend |

@@ -44,6 +44,8 @@ had 5 s of warm-up and 7 s of measurement. Two VMs began with "on", two with "of
 The median rises from 2,066 to 5,025 operations a second. In an open loop at 2,500 a second, the p99 of
 `get_order` was 1,812, 171, 794 and 1,660 ms without sizing, and 27, 8, 20 and 32 ms with it.
 
+Batches now shrink only to 8 statements. Below that, a shard has [other queues](beyond-memory.md).
+
 ## Not measured
 
 The cost on a cached shard: one small query per active shard every 2 s, and two clock reads per block
