@@ -73,6 +73,7 @@ final class DataLossReport {
     Catalog catalog = gateway.getCatalog();
     return Futures.runSequentially(
         catalog.tables().stream()
+            .filter(table -> !table.hasTrait(Table.Trait.PARTITION))
             .flatMap(
                 table ->
                     table.globalUniqueKeys().stream()
