@@ -68,11 +68,7 @@ public final class AgentLoop {
     pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
     // The pacer would count the polling as load.
     BusyPoller.install(
-        loop,
-        config,
-        () ->
-            pinner.getCpu() != LoopPinner.NO_CPU
-                && pacer.getIntervalNanos() == 0);
+        loop, config, () -> pinner.getCpu() != LoopPinner.NO_CPU && pacer.getIntervalNanos() == 0);
   }
 
   /** Registers the request services of a shard that this loop owns. Blocks the caller. */

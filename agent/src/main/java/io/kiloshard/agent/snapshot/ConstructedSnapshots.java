@@ -3,7 +3,6 @@ package io.kiloshard.agent.snapshot;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
-import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
@@ -327,7 +326,9 @@ public final class ConstructedSnapshots {
   }
 
   private void recordCommit() {
-    if (!holders.isEmpty() && historyLength.isLeased() && ++commitCount > maxXidCount / XID_COUNT_DIVISOR) {
+    if (!holders.isEmpty()
+        && historyLength.isLeased()
+        && ++commitCount > maxXidCount / XID_COUNT_DIVISOR) {
       commitCount = 0;
       LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
       holders.forEach(holder -> holder.saveBase(hasCommitsUpTo));
