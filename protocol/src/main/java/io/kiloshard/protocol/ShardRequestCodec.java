@@ -74,7 +74,7 @@ public final class ShardRequestCodec {
       case AWAIT_SNAPSHOT ->
           new ShardRequest.AwaitSnapshot(shardId, decodeTransactionId(request.getAwaitSnapshot()));
       case CANCEL -> new Cancel(shardId, request.getCancel().getQueryId());
-      case GET_TOPOLOGY -> new GetTopology(shardId);
+      case GET_TOPOLOGY -> new GetTopology(shardId, request.getGetTopology().getKnownCatalogVersion());
       case END -> decodeEnd(shardId, request.getEnd());
       case RESERVE_CUT -> decodeReserveCut(shardId, request.getReserveCut());
       case TAKE_CUT ->
@@ -117,7 +117,7 @@ public final class ShardRequestCodec {
           builder.setAwaitSnapshot(encodeTransactionId(await.transactionId()));
       case Cancel cancel ->
           builder.setCancel(Requests.Cancel.newBuilder().setQueryId(cancel.queryId()));
-      case GetTopology _ -> builder.setGetTopology(Requests.GetTopology.getDefaultInstance());
+      case GetTopology topology -> builder.setGetTopology(Requests.GetTopology.newBuilder().setKnownCatalogVersion(topology.knownCatalogVersion()));
       case End end -> builder.setEnd(encodeEnd(end));
       case ReserveCut reserve -> builder.setReserveCut(encodeReserveCut(reserve));
       case TakeCut take ->

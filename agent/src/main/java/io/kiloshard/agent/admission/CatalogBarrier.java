@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.cache.PageCache;
@@ -47,6 +48,7 @@ public final class CatalogBarrier {
   private final Queue<HeldAction> heldActions = new ArrayDeque<>();
   private final Queue<CompletableFuture<Void>> drainWaiters = new ArrayDeque<>();
   private final PlacementChanges placementChanges = new PlacementChanges();
+  private final CatalogHistory history = new CatalogHistory();
   private int changeCount;
   private int schemaChangeCount;
   private int activeBatchCount;
@@ -79,6 +81,11 @@ public final class CatalogBarrier {
     } else {
       action.run();
     }
+  }
+
+  /** Returns what a proxy with {@code knownVersion} lacks of the runtime's catalog. */
+  public CatalogDelta createDelta(long knownVersion) {
+    return history.createDelta(runtime.getCatalog(), knownVersion);
   }
 
   public void beginBatch() {
@@ -194,6 +201,7 @@ public final class CatalogBarrier {
     }
     if (catalog.version() > previous.version()) {
       runtime.setCatalog(catalog);
+      history.recordChange(previous, catalog);
     }
     if (catalog.schemaVersion() > previous.schemaVersion()) {
       pool.invalidateStatements(

@@ -142,7 +142,7 @@ public final class ShardExecutor {
           ShardRequest.RetainSnapshot _,
           ShardRequest.LeaseHistory _ ->
           snapshots.handleRequest(origin, request, replySink);
-      case ShardRequest.GetTopology _ -> sendTopology(requests.createRequest(replySink));
+      case ShardRequest.GetTopology(int _, long knownVersion) -> sendTopology(requests.createRequest(replySink), knownVersion);
     }
   }
 
@@ -353,7 +353,7 @@ public final class ShardExecutor {
     };
   }
 
-  private void sendTopology(PendingRequest request) {
+  private void sendTopology(PendingRequest request, long knownVersion) {
     shard
         .barrier()
         .holdUntilLowered(
@@ -362,8 +362,7 @@ public final class ShardExecutor {
             () ->
                 request.completeWithReply(
                     new ShardReply.Topology(
-                        shard.runtime().getAgent().getRoutingTable(),
-                        shard.runtime().getCatalog())));
+                        shard.runtime().getAgent().getRoutingTable(), shard.barrier().createDelta(knownVersion))));
   }
 
   private void removeExpired() {

@@ -1,5 +1,6 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -179,7 +180,7 @@ public sealed interface ShardReply {
   record Described(Description description) implements ShardReply {}
 
   /** The agent's routing table and the shard's committed catalog. */
-  record Topology(RoutingTable routingTable, Catalog catalog) implements ShardReply {}
+  record Topology(RoutingTable routingTable, CatalogDelta catalog) implements ShardReply {}
 
   /**
    * An error for the client. Class 08 means that the outcome is unknown; any other, not applied.

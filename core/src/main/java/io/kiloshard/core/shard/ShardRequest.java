@@ -206,8 +206,8 @@ public sealed interface ShardRequest {
   /** Fails the requests with this query ID with 57014, unless they are about to finish. */
   record Cancel(int shardId, long queryId) implements ShardRequest {}
 
-  /** Asks for {@link ShardReply.Topology}. */
-  record GetTopology(int shardId) implements ShardRequest {}
+  /** Asks for {@link ShardReply.Topology}, with the changes since a catalog version, or 0. */
+  record GetTopology(int shardId, long knownCatalogVersion) implements ShardRequest {}
 
   /**
    * One step of ending a transaction. {@link ShardReply.Completed} means that the step is durable.

@@ -146,7 +146,7 @@ final class AgentConnection {
 
   /** No shard has this ID, so the agent refuses the request without any work. */
   private CompletableFuture<?> sendProbe() {
-    return sendRequest(new ShardRequest.GetTopology(-1));
+    return sendRequest(new ShardRequest.GetTopology(-1, 0));
   }
 
   private void rejectQueuedRequests() {

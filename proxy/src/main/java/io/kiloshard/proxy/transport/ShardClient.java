@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.concurrent.ReadLimiter;
@@ -262,7 +263,8 @@ public final class ShardClient implements ShardTransport {
   public CompletableFuture<Void> refreshTopology(int shardId) {
     CompletableFuture<Void> request = topologyRequests.get(shardId);
     if (request == null || request.isDone()) {
-      request = sendRequest(new ShardRequest.GetTopology(shardId)).thenAccept(this::applyTopology);
+      Catalog known = view.getCatalog();
+      request = sendRequest(new ShardRequest.GetTopology(shardId, known.version())).thenAccept(reply -> applyTopology(reply, known));
       topologyRequests.put(shardId, request);
     }
     return request;
@@ -304,10 +306,10 @@ public final class ShardClient implements ShardTransport {
         .anyMatch(endpoint -> endpoint != null && endpoint.mayBeServedBy(agent));
   }
 
-  private void applyTopology(ShardReply reply) {
-    if (reply instanceof ShardReply.Topology(RoutingTable routingTable, Catalog catalog)) {
+  private void applyTopology(ShardReply reply, Catalog known) {
+    if (reply instanceof ShardReply.Topology(RoutingTable routingTable, CatalogDelta delta)) {
       view.updateRouting(routingTable);
-      view.updateCatalog(catalog);
+      if (delta.changes().version() > view.getCatalog().version()) { view.updateCatalog(delta.applyTo(known)); }
     }
   }
 
