@@ -74,7 +74,8 @@ public final class ShardRequestCodec {
       case AWAIT_SNAPSHOT ->
           new ShardRequest.AwaitSnapshot(shardId, decodeTransactionId(request.getAwaitSnapshot()));
       case CANCEL -> new Cancel(shardId, request.getCancel().getQueryId());
-      case GET_TOPOLOGY -> new GetTopology(shardId, request.getGetTopology().getKnownCatalogVersion());
+      case GET_TOPOLOGY ->
+          new GetTopology(shardId, request.getGetTopology().getKnownCatalogVersion());
       case END -> decodeEnd(shardId, request.getEnd());
       case RESERVE_CUT -> decodeReserveCut(shardId, request.getReserveCut());
       case TAKE_CUT ->
@@ -117,7 +118,10 @@ public final class ShardRequestCodec {
           builder.setAwaitSnapshot(encodeTransactionId(await.transactionId()));
       case Cancel cancel ->
           builder.setCancel(Requests.Cancel.newBuilder().setQueryId(cancel.queryId()));
-      case GetTopology topology -> builder.setGetTopology(Requests.GetTopology.newBuilder().setKnownCatalogVersion(topology.knownCatalogVersion()));
+      case GetTopology topology ->
+          builder.setGetTopology(
+              Requests.GetTopology.newBuilder()
+                  .setKnownCatalogVersion(topology.knownCatalogVersion()));
       case End end -> builder.setEnd(encodeEnd(end));
       case ReserveCut reserve -> builder.setReserveCut(encodeReserveCut(reserve));
       case TakeCut take ->

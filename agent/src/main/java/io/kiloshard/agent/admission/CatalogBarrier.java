@@ -1,12 +1,12 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.cache.PageCache;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;

@@ -21,7 +21,9 @@ final class CatalogHistory {
     if (changes.size() == MAX_CHANGE_COUNT) {
       changes.removeFirst();
     }
-    changes.add(new Change(previous.version(), next.version(), CatalogDelta.findChangedNames(previous, next)));
+    changes.add(
+        new Change(
+            previous.version(), next.version(), CatalogDelta.findChangedNames(previous, next)));
   }
 
   /** Returns what a proxy with {@code knownVersion} lacks of {@code current}. */

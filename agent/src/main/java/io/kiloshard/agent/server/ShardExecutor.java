@@ -142,7 +142,8 @@ public final class ShardExecutor {
           ShardRequest.RetainSnapshot _,
           ShardRequest.LeaseHistory _ ->
           snapshots.handleRequest(origin, request, replySink);
-      case ShardRequest.GetTopology(int _, long knownVersion) -> sendTopology(requests.createRequest(replySink), knownVersion);
+      case ShardRequest.GetTopology(int _, long knownVersion) ->
+          sendTopology(requests.createRequest(replySink), knownVersion);
     }
   }
 
@@ -362,7 +363,8 @@ public final class ShardExecutor {
             () ->
                 request.completeWithReply(
                     new ShardReply.Topology(
-                        shard.runtime().getAgent().getRoutingTable(), shard.barrier().createDelta(knownVersion))));
+                        shard.runtime().getAgent().getRoutingTable(),
+                        shard.barrier().createDelta(knownVersion))));
   }
 
   private void removeExpired() {

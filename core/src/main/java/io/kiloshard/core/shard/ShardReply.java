@@ -1,7 +1,6 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.CatalogDelta;
-import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketOwner;

@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.transport;
 
-import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
@@ -264,7 +264,9 @@ public final class ShardClient implements ShardTransport {
     CompletableFuture<Void> request = topologyRequests.get(shardId);
     if (request == null || request.isDone()) {
       Catalog known = view.getCatalog();
-      request = sendRequest(new ShardRequest.GetTopology(shardId, known.version())).thenAccept(reply -> applyTopology(reply, known));
+      request =
+          sendRequest(new ShardRequest.GetTopology(shardId, known.version()))
+              .thenAccept(reply -> applyTopology(reply, known));
       topologyRequests.put(shardId, request);
     }
     return request;
@@ -309,7 +311,9 @@ public final class ShardClient implements ShardTransport {
   private void applyTopology(ShardReply reply, Catalog known) {
     if (reply instanceof ShardReply.Topology(RoutingTable routingTable, CatalogDelta delta)) {
       view.updateRouting(routingTable);
-      if (delta.changes().version() > view.getCatalog().version()) { view.updateCatalog(delta.applyTo(known)); }
+      if (delta.changes().version() > view.getCatalog().version()) {
+        view.updateCatalog(delta.applyTo(known));
+      }
     }
   }
 
