@@ -31,6 +31,18 @@ The inserts' profile is flat, and led by B-tree comparisons with 17%. Four such 
 With simulated Zipf loads, 64 to 72 shards without any relief left the busiest shard at 1.49 times the mean. Relieving it into the new shards alone gives under 1.2, with at most 140 buckets.
 The two changes to the latency limit have only unit tests, and none of the changes was timed by itself.
 
+## Result
+
+`benchmarks/grow-hosts --shards 2 --orders 4000000 --rate 2000 --busy-percent 70` moved 1.4 million rows, on a host whose other work gave it a load average of 70 to 94. The order was new, old, new; three earlier runs failed to start their traffic.
+
+| | 01462cb1 | 9563376e |
+|---|--:|--:|
+| Seconds | 185 | 36, 33 |
+| p99 of the median second before and during, ms | 23 and 31 | 30 and 30, 24 and 36 |
+| p99 of the worst second, ms | 475 | 746, 684 |
+
+No run had an error. The sources stayed at their minimum, and the comparison took almost half of the time. There is no run on a quiet host, and `slow-200+shard-add` was not repeated.
+
 ## Not built
 
 | Option | Why not |
