@@ -6,7 +6,7 @@ Unless stated otherwise, figures are single runs of the standard mix with 384 co
 
 Between c59aa665 and 8a2ded4e, the transfers' p99 rose from 40-45 to 52-59 ms on 16 cores, and the agent's CPU time rose in `hot-stock` and `small-pool`. **No defect was found, and the cause is not proven.**
 
-On 16 shards, the newer code served 46,300 to 55,600 ops/s against 37,900 to 41,900, and the transfers' p99 was 35 to 46 ms against 39 to 52. Three of the ten runs had disk stalls and are left out.
+On 16 shards, the newer code served 46,300 to 55,600 ops/s against 37,900 to 41,900, and the transfers' p99 was 35 to 46 ms against 39 to 52. Three of the eleven runs had disk stalls and are left out.
 Reads took 6 to 7 ms instead of 9 to 10, since they are [answered before the batch commits](statement-cost.md#reads-before-the-commit).
 
 A transfer waits for a CPU about twenty times, so its latency follows the host's utilization. A closed loop whose reads return sooner raises that, which would explain the p99. With fixed intervals, in two rounds:
@@ -45,7 +45,7 @@ Shares of the samples of the standard mix, in `perf` and async-profiler:
 
 | Process | Share |
 |---|---|
-| PostgreSQL | The clients' statements about 75%, flushes 13%, the bookkeeping statement 10% |
+| PostgreSQL | Flushes about 13%, and the bookkeeping statement about 10% |
 | Agent | System calls 19%, merchant pages 7%, decoding requests 8%. No method has over 3% |
 | Proxy | System calls 33%, of which 22 points send the reply to the client. No method has over 3% |
 
