@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * The rows and PostgreSQL transaction IDs of a shard's recent commits, by timestamp. Confined to
@@ -45,7 +44,7 @@ public final class TimestampHistory {
   private BucketSet ownedBuckets = BucketSet.EMPTY;
   private long lastMoveTimestamp;
   private long longCommitEndTimestamp;
-  private Consumer<WriteSet> commitListener = _ -> {};
+  private Runnable commitListener = () -> {};
 
   TimestampHistory(ShardClock clock) {
     this.clock = clock;
@@ -53,7 +52,7 @@ public final class TimestampHistory {
   }
 
   /** Sets what runs after the end of each commit. */
-  public void setCommitListener(Consumer<WriteSet> listener) {
+  public void setCommitListener(Runnable listener) {
     commitListener = listener;
   }
 
@@ -120,7 +119,7 @@ public final class TimestampHistory {
         longCommitEndTimestamp = clock.getLastTimestamp();
       }
       commit.end.complete(null);
-      commitListener.accept(writes);
+      commitListener.run();
     };
   }
 

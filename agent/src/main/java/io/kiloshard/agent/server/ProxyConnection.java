@@ -17,6 +17,7 @@ import io.kiloshard.agent.waits.WaitStatistics;
 import io.kiloshard.core.clock.AgentClock;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.clock.TimeInterval;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.BusyPoller;
@@ -38,6 +39,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   private final SharedPageLoop sharedPages;
   private final ChangePublisher publisher;
   private final BatchPacer pacer;
+  private final ReplyDelays replyDelays;
   private final Runnable senderCounter;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
@@ -76,6 +79,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
       BatchPacer pacer,
       RpcPeer peer) {
     this.pacer = pacer;
+    replyDelays = new ReplyDelays(pacer::needsCoalescing, Environment::getNanos);
     senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;
@@ -116,10 +120,12 @@ final class ProxyConnection implements RpcHandler, PageSource {
     senderCounter.run();
     long proxyTime = payload.readLong();
     ShardRequest request = decoder.decodeRequest(payload);
+    LongSupplier replyDelay = replyDelays.startRequest(request);
     ReplySink replySink =
         (reply, revealedTimestamp) ->
             peer.sendUnorderedReply(
                 requestId,
+                replyDelay.getAsLong(),
                 output -> {
                   output.writeBoolean(pacer.needsCoalescing());
                   clock.computeReplyWait(revealedTimestamp).writeTo(output);

@@ -1,13 +1,17 @@
 package io.kiloshard.controller.redistribution;
 
 import io.kiloshard.controller.redistribution.CopyLayout.Projection;
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.replication.ChangeEvent;
+import io.kiloshard.replication.ChangeSink;
 import io.kiloshard.replication.ChangeStream;
 import io.kiloshard.replication.PageScan;
+import io.kiloshard.replication.PublishedRelation;
 import io.kiloshard.replication.RunningChecksum;
 import io.kiloshard.replication.SnapshotFollower;
 import io.kiloshard.replication.SourceSnapshot;
@@ -16,14 +20,25 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's rows of the table, under a series of snapshots whose differences are known. */
-final class CopySource {
+final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
+  /**
+   * Starts the name of the slot and of its publication. That of bucket moves would also send every
+   * other table's changes, and the copied rows.
+   */
+  static final String STREAM_PREFIX = "kiloshard_placement_";
+
   final ShardInfo shard;
   final List<Projection> projections;
   final PageScan scan;
   final RunningChecksum checksum;
   private final SnapshotFollower<ChangeEvent.RowChange> follower;
+  private final Table table;
+  private final int tableOid;
+  private final ChangedKeys changedKeys;
+  private @Nullable PublishedRelation checkedRelation;
   private Connection reader;
   private Connection previousReader;
   private long lastRangeNanos = System.nanoTime();
@@ -38,16 +53,26 @@ final class CopySource {
       long rangeNanos)
       throws SQLException {
     this.shard = shard;
+    this.changedKeys = changedKeys;
+    table = layout.plan().source();
     BucketSet buckets = layout.plan().getBuckets(shard.id());
     projections = layout.listProjections(buckets);
     reader = openReader(connections);
     previousReader = openReader(connections);
     Connection markerConnection = connections.openSuperuserConnection(shard);
+    String streamName = STREAM_PREFIX + UUID.randomUUID().toString().replace("-", "");
+    // PostgreSQL 18 rejects UPDATE and DELETE while a replica identity has an unpublished column.
+    ShardConnections.executeScript(
+        markerConnection,
+        "CREATE PUBLICATION %s FOR TABLE %s%s"
+            .formatted(
+                streamName,
+                table.name().toSql(),
+                markerConnection.getMetaData().getDatabaseMajorVersion() >= 18
+                    ? " WITH (publish_generated_columns = stored)"
+                    : ""));
     var stream =
-        new ChangeStream(
-            connections.openReplicationConnection(shard),
-            "kiloshard_placement_" + UUID.randomUUID().toString().replace("-", ""),
-            "kiloshard_moves");
+        new ChangeStream(connections.openReplicationConnection(shard), streamName, streamName);
     Queries.execute(
         reader, "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(stream.createTemporarySlot()));
     follower =
@@ -55,14 +80,14 @@ final class CopySource {
             stream,
             SourceSnapshot.querySnapshot(reader),
             sql -> Queries.execute(markerConnection, sql),
-            changedKeys);
-    scan = new PageScan(reader, layout.plan().source().name(), rangeNanos);
+            this);
+    tableOid =
+        Queries.queryValue(
+            reader, Integer.class, "SELECT ?::regclass::oid::int4", table.name().toSql());
+    scan = new PageScan(reader, table.name(), rangeNanos);
     checksum =
         new RunningChecksum(
-            layout.plan().source().name(),
-            layout.formatValues(),
-            layout.formatSourceRows(buckets),
-            rangeNanos);
+            table.name(), layout.formatValues(), layout.formatSourceRows(buckets), rangeNanos);
   }
 
   private Connection openReader(ShardConnections connections) throws SQLException {
@@ -70,6 +95,35 @@ final class CopySource {
     connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     connection.setAutoCommit(false);
     return connection;
+  }
+
+  /** Goes by the OID, because the table or its schema can be renamed and renamed back. */
+  @Override
+  public List<ChangeEvent.RowChange> selectChanges(ChangeEvent event) throws SQLException {
+    if (event instanceof ChangeEvent.Truncate(List<PublishedRelation> relations)
+        && relations.stream().anyMatch(relation -> relation.oid() == tableOid)) {
+      throw new SQLException("table " + table.name() + " was truncated");
+    }
+    if (!(event instanceof ChangeEvent.RowChange change) || change.relation().oid() != tableOid) {
+      return List.of();
+    }
+    if (!change.relation().equals(checkedRelation)) {
+      List<String> names = change.relation().columns();
+      if (!table.columns().stream()
+          .map(Column::name)
+          .filter(names::contains)
+          .toList()
+          .equals(names)) {
+        throw new SQLException("the columns of table " + table.name() + " have changed");
+      }
+      checkedRelation = change.relation();
+    }
+    return List.of(change);
+  }
+
+  @Override
+  public void applyChange(ChangeEvent.RowChange change) throws SQLException {
+    changedKeys.addChange(change);
   }
 
   /** Returns the connection with the newest snapshot. */
