@@ -59,6 +59,8 @@ time. The [manual](../README.md#manual) describes today's.
 | [plan-cache](plan-cache.md) | Inlined literals become parameters of a shared plan |
 | [literal-patterns](literal-patterns.md) | Literal SQL is compared with a parsed text, and nested literals become parameters once they vary |
 | [offset-paging](offset-paging.md) | A rank search whose last round proves itself |
+| [time-partitions](time-partitions.md) | The entries of a global index are partitioned like their table, and all partitions share their claims |
+| [large-catalogs](large-catalogs.md) | A schema change reads a scope of the tables, and stores and sends a delta |
 | [schema-changes](schema-changes.md) | Run the DDL, read the resulting schema, and roll back if it breaks a rule |
 | [client-sessions](client-sessions.md) | The proxy holds session state, so backends are shared |
 | [functions-and-triggers](functions-and-triggers.md) | A body is accepted if it provably stays in its bucket |

@@ -65,6 +65,13 @@ It was not optimized further, because 3 million rows a second need only 8 proxy 
 COPY into a table with both reaches a tenth. It maintains four local indexes, runs a PL/pgSQL trigger, and writes and deletes an outbox record besides the claim and the entry.
 Those shares, and the gain of the larger transfers by themselves, were not measured apart. Nothing was measured on separate machines, or with 64 shards.
 
+### Loads of equal size
+
+`benchmarks/bulk-load whole select --orders 2000000 --shards 4 --connections 4` at commit 0ad31baa, one run on a host at a load of 70 to 100. Rows, indexes and VACUUM reached 249,000 rows a second with local indexes, and 109,000 with a global index and key:
+44%, at 7.6 and 21.6 µs in the shards. The size check of an entry now encodes it only if its texts are long; that gain was not timed by itself. The plain INSERT … SELECT of 800,000 rows took 0.8 s, and the rollup 2.6 s.
+
+COPY into a table that already has both was not changed. It inserts into seven B-trees instead of one, so half of the plain rate is out of its reach (estimated).
+
 ## Not built
 
 - A COPY that stores entries directly. They would need locks or a cross-shard protocol beside the feed, which the outbox exists to avoid.
