@@ -168,7 +168,7 @@ final class StandbyHolder {
               base.addUncommitted(query.getFirstRow().getFirst());
               // A transaction can have committed between the tests of its ID and of a
               // subtransaction's.
-              return List.copyOf(source.hiddenXids);
+              return List.copyOf(source.hiddenXids.headSet(base.xmax));
             });
   }
 
