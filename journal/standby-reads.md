@@ -58,6 +58,28 @@ An ID is omitted only if that standby has reported it as finished. Wrong input f
   Older minor releases export no IDs at all then. The agent now asks `pg_xact_status` for each ID from xmin to xmax, up to 200,000.
 - Closing the connections seemed to end a query. It ran on until `client_connection_check_interval` was set.
 
+## Measurements
+
+`benchmarks/standby-reports --shards 4` at commit a7b02c5d, on 12 CPUs that all nodes and clients share: 2 million orders, 8,000 operations a second, and two clients that repeat a GROUP BY of all orders
+by 10,000 merchants. Four alternating rounds of 12 s, with the p99 of the slowest operation:
+
+| Reports | p99, ms | Reports a second |
+|---|---|---|
+| None | 21.2, 16.8, 16.4, 20.2 | |
+| On the primaries | 40.5, 42.0, 43.0, 37.7 | 3.0, 3.0, 3.0, 3.8 |
+| On the standbys | 36.3, 48.2, 41.3, 34.0 | 2.9, 2.8, 2.9, 3.7 |
+
+**The target of at most 10% is missed:** the p99 doubles, as it does with reports on the primaries. One host cannot show the gain, because the standbys use the primaries' CPUs. The cause is not known.
+The proxy and the agents handle 40,000 groups for each report on the main job's event loops, wherever the scan runs. `GROUP_COLUMN=status` would separate that, but its one run lost most of its CPU time to other virtual machines.
+
+Lookups by key with `pgbench`, in single runs of 3 s on an overloaded host: 0.9 ms on the primary and 4.3 ms on the standby for one client, and 13,500 against 4,100 a second for 16.
+
+## Tests
+
+- `StandbyReadTest` runs each plan beside transfers with savepoints, and ends a report by a pause, a kill, DDL, a switchover and a failover. It fails if the subtransactions of hidden commits are not searched.
+- With `up --standbys 1 --postgresql kiloshard.read_from=standby`, `bin/verify` checked 280,115 operations under 22 faults and 5 switchovers, and the independent checker 24,132 operations with 13,322 reads on standbys. Neither found a violation.
+- The cluster simulation does not read from standbys, and no test wraps the IDs around on a real standby.
+
 ## Not built
 
 - **REPEATABLE READ.** Its retained snapshot can be copied in the same way, but only if a holder on the standby preceded its timestamp. So the history leases would have to carry the preference, and each statement would have to lock its tables on the primary.
