@@ -23,12 +23,14 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
 | [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-record-latency](commit-record-latency.md) | The commit record preempts backends and overlaps the caches' acknowledgement. The one-host rate is unchanged, and why |
 | [commit-costs](commit-costs.md) | Each step of a transaction with its cost. Footprints move into names, empty parts leave the commit, and both protocols stay |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
 | [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads held commits instead of importing snapshots, until they read at a timestamp |
 | [id-scheme](id-scheme.md) | Leased segments of time; the clock is only a hint |
 | [failover](failover.md) | Stock streaming replication, with commits waiting for all promotable standbys |
+| [drain-under-contention](drain-under-contention.md) | A drain admits the holders of locks that its transactions wait for |
 | [slow-primary](slow-primary.md) | Probes that load does not explain find a slow machine, and a drain returns its backlog to the proxies |
 | [backups-at-full-size](backups-at-full-size.md) | Agents archive, restores fetch on demand, and the archive stores its schedule |
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
@@ -38,6 +40,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-log](commit-log.md) | One flush records the commits of all shards of an agent |
 | [metadata-start-gate](metadata-start-gate.md) | A ZooKeeper member votes only after it has caught up |
 | [internal-calls](internal-calls.md) | No secret passes through a client's backend |
+| [cluster-activity](cluster-activity.md) | A shard evaluates the statistics views over one gathered document, and returns signals as notices |
 | [history-checker](history-checker.md) | `bench verify`, what it found, and what it misses |
 | [independent-check](independent-check.md) | A separate checker found two defects of global unique keys |
 | [upstream-review](upstream-review.md) | Wrong assumptions found by reading PostgreSQL's and ZooKeeper's sources |
@@ -75,6 +78,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the layout version |
 | [ddl-under-load](ddl-under-load.md) | A schema change invalidates only the plans and pages of its tables |
 | [ddl-during-growth](ddl-during-growth.md) | Moves follow ADD COLUMN, DROP TABLE and TRUNCATE, and a join locks the catalog late |
+| [growth-at-full-size](growth-at-full-size.md) | Each host's budget limits only its own work, and `shard add` moves buckets only to the new shards |
 | [move-throttle](move-throttle.md) | Moves use spare CPU time, and yield to late statements |
 | [placement-by-load](placement-by-load.md) | Plans use measured load and capacity |
 | [backups](backups.md) | A restore point pauses commits for two round trips |
@@ -105,6 +109,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [jit-options](jit-options.md) | A trap limit made lambdas slow, and compilers starved cold processes |
 | [aot-cache](aot-cache.md) | The distribution has trained classes and profiles, which raise the rate of the first 10 s by half |
 | [disk-bound-batches](disk-bound-batches.md) | A batch reads its pages serially, so cold data needs concurrent batches |
+| [beyond-memory](beyond-memory.md) | Repeated reads get their own queue, and the page cache reads no rows ahead from disk |
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |
 | [hot-rows](hot-rows.md) | Waiters for a row queue in the agent, without a backend |
@@ -129,8 +134,10 @@ time. The [manual](../README.md#manual) describes today's.
 | [failure-at-peak](failure-at-peak.md) | Faster failover, and a limit on the sessions that wait for it |
 | [tls-handshakes](tls-handshakes.md) | Handshakes run outside the event loops, newest first |
 | [release-scale](release-scale.md) | The first release's figures on one host and on many |
+| [many-proxies](many-proxies.md) | A busy agent with many connections paces its batches, and a backlog shares packets. Socket threads stay off |
 | [packets-per-operation](packets-per-operation.md) | Wake-ups cost more than sparse connections, so there is no relay |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |
+| [full-size-with-timestamps](full-size-with-timestamps.md) | With 1 billion orders on 512 cores, the slowest VMs set the rate, and became less efficient under their backlog |
 | [where-the-time-goes](where-the-time-goes.md) | At full size the machines mostly wait, and reach a tenth of the limit. Under more load, pages on cuts hold all writes |
 
 ## Bugs

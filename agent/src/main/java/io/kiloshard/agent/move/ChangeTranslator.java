@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.SqlText;
@@ -9,7 +10,6 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.replication.ChangeEvent;
 import io.kiloshard.replication.ChangeEvent.Operation;
@@ -321,10 +321,11 @@ final class ChangeTranslator {
 
   /** A change that stores no newer catalog has no history, and may have done anything. */
   private void applyCatalogChange(@Nullable String document) throws SQLException {
-    Catalog next =
+    CatalogDelta delta =
         document == null
-            ? getCatalog()
-            : Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
+            ? CatalogDelta.ofWhole(getCatalog())
+            : CatalogDelta.decodeDocument(document.getBytes(StandardCharsets.UTF_8));
+    Catalog next = delta.appliesTo(getCatalog()) ? delta.applyTo(getCatalog()) : getCatalog();
     // TRUNCATE or DROP of a partition removes other rows of its top-level table on the target.
     if (next.version() <= getCatalog().version()
         || movingTables.values().stream()

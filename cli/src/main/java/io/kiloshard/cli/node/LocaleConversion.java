@@ -4,6 +4,7 @@ import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
@@ -161,6 +162,9 @@ public final class LocaleConversion {
   private void checkGlobalKeys() throws SQLException {
     String document =
         queryValues(DATABASE_NAME, "SELECT document FROM kiloshard.catalog").getFirst();
+    if (CatalogDelta.decodeDocument(document.getBytes(UTF_8)).base() != null) {
+      document = queryValues(DATABASE_NAME, "SELECT kiloshard.read_catalog(0)").getFirst();
+    }
     Catalog catalog = Json.decode(document.getBytes(UTF_8), Catalog.class);
     Stream<String> indexNames =
         GlobalIndexSql.listIndexes(catalog)

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -103,6 +104,41 @@ class PlacementPlannerTest {
                 .targetsByBucket())
         .hasSize(424)
         .doesNotContainKey(424);
+  }
+
+  @Test
+  void growthMovesBucketsOnlyToTheNewShardsWhateverTheSpeeds() {
+    double[] counts = createZipfLoad(1).statementCounts();
+    var reports = new HashMap<Integer, ShardCapacity>();
+    for (int shardId = 0; shardId < 72; shardId++) {
+      reports.put(shardId, createReport(shardId % 5 == 0 ? 8000 : 2000, 100));
+    }
+    RoutingTable table = createTable(64, 8);
+
+    Placement placement =
+        PlacementPlanner.planGrowth(table, MovePlan.EMPTY, new ClusterLoad(counts, 60, reports));
+
+    assertThat(placement.targetsByBucket().values())
+        .allMatch(shardId -> shardId >= 64)
+        .hasSizeBetween(112, 140);
+    var load = new ClusterLoad(counts, 60, Map.of());
+    assertThat(placement).isEqualTo(PlacementPlanner.planGrowth(table, MovePlan.EMPTY, load));
+    assertThat(computeMaxLoad(applyPlacement(table, placement), load)).isLessThan(1.2);
+  }
+
+  @Test
+  void movesNoBucketToASlowMachine() {
+    ClusterLoad load = createZipfLoad(1);
+    RoutingTable table = createTable(64, 0);
+    int targetId = planRebalance(table, load).targetsByBucket().values().iterator().next();
+    String agentName = table.findShard(targetId).orElseThrow().getPrimaryNode().agentName();
+
+    Placement placement =
+        new PlacementPlanner(table, MovePlan.EMPTY, load)
+            .excludeAgents(Set.of(agentName))
+            .planRebalance(null);
+
+    assertThat(placement.targetsByBucket()).isNotEmpty().doesNotContainValue(targetId);
   }
 
   @Test
