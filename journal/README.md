@@ -23,6 +23,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
 | [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
 | [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-record-latency](commit-record-latency.md) | The commit record preempts backends and overlaps the caches' acknowledgement. The one-host rate is unchanged, and why |
 | [commit-costs](commit-costs.md) | Each step of a transaction with its cost. Footprints move into names, empty parts leave the commit, and both protocols stay |
 | [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
 | [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
@@ -58,6 +59,8 @@ time. The [manual](../README.md#manual) describes today's.
 | [plan-cache](plan-cache.md) | Inlined literals become parameters of a shared plan |
 | [literal-patterns](literal-patterns.md) | Literal SQL is compared with a parsed text, and nested literals become parameters once they vary |
 | [offset-paging](offset-paging.md) | A rank search whose last round proves itself |
+| [time-partitions](time-partitions.md) | The entries of a global index are partitioned like their table, and all partitions share their claims |
+| [large-catalogs](large-catalogs.md) | A schema change reads a scope of the tables, and stores and sends a delta |
 | [schema-changes](schema-changes.md) | Run the DDL, read the resulting schema, and roll back if it breaks a rule |
 | [client-sessions](client-sessions.md) | The proxy holds session state, so backends are shared |
 | [functions-and-triggers](functions-and-triggers.md) | A body is accepted if it provably stays in its bucket |
@@ -108,6 +111,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [jit-options](jit-options.md) | A trap limit made lambdas slow, and compilers starved cold processes |
 | [aot-cache](aot-cache.md) | The distribution has trained classes and profiles, which raise the rate of the first 10 s by half |
 | [disk-bound-batches](disk-bound-batches.md) | A batch reads its pages serially, so cold data needs concurrent batches |
+| [beyond-memory](beyond-memory.md) | Repeated reads get their own queue, and the page cache reads no rows ahead from disk |
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |
 | [hot-rows](hot-rows.md) | Waiters for a row queue in the agent, without a backend |
@@ -118,6 +122,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
 | [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses, and a very slow one hands its listings over |
+| [page-cache-at-full-size](page-cache-at-full-size.md) | Writes still wait for the caching agent, because closed timestamps would make every page wait for the slowest machine. Commit timestamps order the writes of one row |
 | [slow-shard-share](slow-shard-share.md) | A shard that stays slow gets half of a client's pool, and a short queue |
 | [admission-pipeline](admission-pipeline.md) | One list of stages, one wait reason at a time, and the client's deadline |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |
@@ -132,6 +137,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [failure-at-peak](failure-at-peak.md) | Faster failover, and a limit on the sessions that wait for it |
 | [tls-handshakes](tls-handshakes.md) | Handshakes run outside the event loops, newest first |
 | [release-scale](release-scale.md) | The first release's figures on one host and on many |
+| [many-proxies](many-proxies.md) | A busy agent with many connections paces its batches, and a backlog shares packets. Socket threads stay off |
 | [packets-per-operation](packets-per-operation.md) | Wake-ups cost more than sparse connections, so there is no relay |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |
 | [full-size-with-timestamps](full-size-with-timestamps.md) | With 1 billion orders on 512 cores, the slowest VMs set the rate, and became less efficient under their backlog |
