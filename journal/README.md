@@ -59,6 +59,8 @@ time. The [manual](../README.md#manual) describes today's.
 | [plan-cache](plan-cache.md) | Inlined literals become parameters of a shared plan |
 | [literal-patterns](literal-patterns.md) | Literal SQL is compared with a parsed text, and nested literals become parameters once they vary |
 | [offset-paging](offset-paging.md) | A rank search whose last round proves itself |
+| [time-partitions](time-partitions.md) | The entries of a global index are partitioned like their table, and all partitions share their claims |
+| [large-catalogs](large-catalogs.md) | A schema change reads a scope of the tables, and stores and sends a delta |
 | [schema-changes](schema-changes.md) | Run the DDL, read the resulting schema, and roll back if it breaks a rule |
 | [client-sessions](client-sessions.md) | The proxy holds session state, so backends are shared |
 | [functions-and-triggers](functions-and-triggers.md) | A body is accepted if it provably stays in its bucket |
@@ -109,6 +111,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [jit-options](jit-options.md) | A trap limit made lambdas slow, and compilers starved cold processes |
 | [aot-cache](aot-cache.md) | The distribution has trained classes and profiles, which raise the rate of the first 10 s by half |
 | [disk-bound-batches](disk-bound-batches.md) | A batch reads its pages serially, so cold data needs concurrent batches |
+| [beyond-memory](beyond-memory.md) | Repeated reads get their own queue, and the page cache reads no rows ahead from disk |
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |
 | [hot-rows](hot-rows.md) | Waiters for a row queue in the agent, without a backend |
@@ -119,6 +122,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
 | [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses, and a very slow one hands its listings over |
+| [page-cache-at-full-size](page-cache-at-full-size.md) | Writes still wait for the caching agent, because closed timestamps would make every page wait for the slowest machine. Commit timestamps order the writes of one row |
 | [slow-shard-share](slow-shard-share.md) | A shard that stays slow gets half of a client's pool, and a short queue |
 | [admission-pipeline](admission-pipeline.md) | One list of stages, one wait reason at a time, and the client's deadline |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |

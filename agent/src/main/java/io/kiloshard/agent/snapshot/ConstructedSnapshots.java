@@ -3,7 +3,6 @@ package io.kiloshard.agent.snapshot;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
-import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.snapshot.SnapshotFile.Layout;
@@ -254,7 +253,6 @@ public final class ConstructedSnapshots {
    */
   public CompletableFuture<Optional<Snapshot>> constructSnapshot(
       long timestamp, Footprint rows, CompletableFuture<?> earlierCommits) {
-    historyLength.recordReadAge(isolation.getClock().getLastTimestamp() - timestamp);
     if (holders.isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -327,19 +325,10 @@ public final class ConstructedSnapshots {
     return failure == null;
   }
 
-  private void recordCommit(WriteSet writes) {
-    if (holders.isEmpty()) {
-      return;
-    }
-    if (historyLength.isLeased()) {
-      saveBaseIfDue();
-    } else if (!hasStandbyReads() && historyLength.recordCommit(writes) && !isIdle()) {
-      replaceOldestHolder();
-    }
-  }
-
-  private void saveBaseIfDue() {
-    if (++commitCount > maxXidCount / XID_COUNT_DIVISOR) {
+  private void recordCommit() {
+    if (!holders.isEmpty()
+        && historyLength.isLeased()
+        && ++commitCount > maxXidCount / XID_COUNT_DIVISOR) {
       commitCount = 0;
       LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
       holders.forEach(holder -> holder.saveBase(hasCommitsUpTo));
@@ -380,7 +369,6 @@ public final class ConstructedSnapshots {
     }
     if (holders.size() < CURRENT_HOLDER_COUNT && countHolders() < maxHolderCount) {
       holders.add(new SnapshotHolder(pool, isolation.getClock(), Objects.requireNonNull(layout)));
-      historyLength.recordNewHolder();
       openStandbyHolders();
     }
   }
