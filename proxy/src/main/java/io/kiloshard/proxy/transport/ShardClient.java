@@ -53,6 +53,7 @@ public final class ShardClient implements ShardTransport {
   private final int alternateBucket = Environment.getRandom().nextInt(Buckets.COUNT);
 
   private final Map<Class<?>, Object> services = new HashMap<>();
+  private final LockHolderResender resender = new LockHolderResender();
   private final LoadShedder loadShedder;
   private final SlowShardLimit slowShardLimit;
   private final ReadLimiter pageFallbacks;
@@ -372,16 +373,14 @@ public final class ShardClient implements ShardTransport {
       }
       int usedIndex =
           RequestKinds.continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
+      CompletableFuture<ShardReply> reply = sendToAgent(usedIndex, request);
       if (usedIndex == servingAgentIndex || !RequestKinds.mayHoldLocks(request)) {
-        return sendToAgent(usedIndex, request);
+        return reply;
       }
-      // During a drain, other requests' refusals can send each retry of this one to a standby.
-      return sendToAgent(usedIndex, request)
-          .thenCompose(
-              reply ->
-                  reply.isUnavailable() && !isSkipped(servingAgentIndex)
-                      ? sendToAgent(servingAgentIndex, request)
-                      : CompletableFuture.completedFuture(reply));
+      return resender.resendOnRefusal(
+          request,
+          reply,
+          () -> isSkipped(servingAgentIndex) ? reply : sendToAgent(servingAgentIndex, request));
     }
 
     private CompletableFuture<ShardReply> sendToAgent(int usedIndex, ShardRequest request) {
@@ -390,6 +389,7 @@ public final class ShardClient implements ShardTransport {
       }
       if (agents.size() > 1 && RequestKinds.abortsWork(request)) {
         // These are never retried, and the work to abort may be in flight to any of the agents.
+        resender.recordAbort(request);
         AgentConnection usedAgent = agents.get(usedIndex);
         agents.stream()
             .filter(agent -> !agent.equals(usedAgent))

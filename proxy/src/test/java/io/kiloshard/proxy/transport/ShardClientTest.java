@@ -19,6 +19,7 @@ import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
+import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
@@ -38,23 +39,22 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ShardClientTest {
   private static final RpcSecurity SECURITY = new RpcSecurity("secret", null, null);
-  private static final ShardRequest REQUEST =
-      new ShardRequest.Execute(
-          0,
-          new ShardCall(ShardStatement.of(ShardStatement.Access.READ, "SELECT"), Parameters.EMPTY),
-          new SessionSettings("shop", Map.of()),
-          null,
-          BucketSet.of(0),
-          1,
-          null,
-          0,
-          0,
-          0);
+  private static final long QUERY_ID = 1;
+  private static final TransactionId TRANSACTION_ID = new TransactionId(1, 1);
+  private static final ShardRequest REQUEST = createRequest(null);
+  private static final ShardRequest LOCK_HOLDER_REQUEST =
+      createRequest(
+          new ShardRequest.Participation(TRANSACTION_ID, Isolation.READ_COMMITTED, true, 1));
 
   private final EventLoopGroup group = Transport.createEventLoopGroup("test", 1);
   private final EventLoop loop = group.next();
@@ -142,6 +142,47 @@ class ShardClientTest {
       loop.submit(() -> client.sendRequest(commit)).get().get();
 
       assertThat(requestCount).hasValue(2);
+    }
+  }
+
+  static Stream<Arguments> listAborts() {
+    return Stream.of(
+        Arguments.of(new ShardRequest.Cancel(0, QUERY_ID), 0),
+        Arguments.of(new ShardRequest.Cancel(0, QUERY_ID + 1), 1),
+        Arguments.of(new ShardRequest.End(0, ShardRequest.Step.ROLLBACK, TRANSACTION_ID, 0), 0),
+        Arguments.of(
+            new ShardRequest.End(0, ShardRequest.Step.ROLLBACK, new TransactionId(2, 2), 0), 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAborts")
+  void doesNotResendAStatementAfterItsAbort(ShardRequest abort, int expectedResendCount)
+      throws Exception {
+    var requestCount = new AtomicInteger();
+    try (RpcServer primary =
+            startServer(
+                peer ->
+                    (_, requestId, _) -> {
+                      requestCount.incrementAndGet();
+                      sendRefusal(peer, requestId);
+                    });
+        RpcServer standby = startServer(ShardClientTest::createRefusingHandler)) {
+      var view =
+          new ClusterView(ClusterClock.createAbsent(), createReplicatedConfig(primary, standby));
+      var client = new ShardClient(loop, view, SECURITY);
+      // This refusal directs the next request to the standby's agent.
+      loop.submit(() -> client.sendRequest(REQUEST)).get().get();
+
+      loop.submit(
+              () ->
+                  CompletableFuture.allOf(
+                      client.sendRequest(LOCK_HOLDER_REQUEST), client.sendRequest(abort)))
+          .get()
+          .get();
+
+      // The primary's agent has also received REQUEST and abort.
+      waitUntil("the abort has arrived", () -> requestCount.get() >= 2);
+      assertThat(requestCount).hasValue(2 + expectedResendCount);
     }
   }
 
@@ -235,6 +276,20 @@ class ShardClientTest {
     assertThat(countsBeforeReplies).containsExactly(2_048, 1);
     CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new)).get();
     assertThat(sentCounts).containsExactly(10_000, 1);
+  }
+
+  private static ShardRequest createRequest(ShardRequest.@Nullable Participation transaction) {
+    return new ShardRequest.Execute(
+        0,
+        new ShardCall(ShardStatement.of(ShardStatement.Access.READ, "SELECT"), Parameters.EMPTY),
+        new SessionSettings("shop", Map.of()),
+        null,
+        BucketSet.of(0),
+        1,
+        transaction,
+        QUERY_ID,
+        0,
+        0);
   }
 
   private static CompletableFuture<ShardReply> sendUntilAccepted(ShardClient client) {
