@@ -79,7 +79,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
       BatchPacer pacer,
       RpcPeer peer) {
     this.pacer = pacer;
-    replyDelays = new ReplyDelays(pacer::needsCoalescing, Environment::getNanos);
+    replyDelays = new ReplyDelays(pacer::needsCoalescing, Environment::getNanos, agent.getMeterRegistry());
     senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;

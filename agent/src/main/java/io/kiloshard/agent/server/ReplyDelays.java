@@ -2,6 +2,8 @@ package io.kiloshard.agent.server;
 
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.protocol.StatementCoalescer;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -15,10 +17,12 @@ final class ReplyDelays {
 
   private final BooleanSupplier needsCoalescing;
   private final LongSupplier nanoClock;
+  private final Counter delayedReplies;
   private int pendingCount;
   private long previousLatencyNanos;
 
-  ReplyDelays(BooleanSupplier needsCoalescing, LongSupplier nanoClock) {
+  ReplyDelays(BooleanSupplier needsCoalescing, LongSupplier nanoClock, MeterRegistry registry) {
+    delayedReplies = registry.counter("kiloshard.agent.delayed.replies");
     this.nanoClock = nanoClock;
     this.needsCoalescing = needsCoalescing;
   }
@@ -38,6 +42,10 @@ final class ReplyDelays {
     long queueingNanos =
         Math.min(latencyNanos, previousLatencyNanos) - StatementCoalescer.TOLERATED_DELAY_NANOS;
     previousLatencyNanos = latencyNanos;
-    return --pendingCount == 0 ? 0 : Math.clamp(queueingNanos / 2, 0, MAX_DELAY_NANOS);
+    if (--pendingCount == 0 || queueingNanos <= 0) {
+      return 0;
+    }
+    delayedReplies.increment();
+    return Math.min(queueingNanos / 2, MAX_DELAY_NANOS);
   }
 }

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardStatement;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class ReplyDelaysTest {
   private long nowNanos;
   private boolean needsCoalescing = true;
-  private final ReplyDelays delays = new ReplyDelays(() -> needsCoalescing, () -> nowNanos);
+  private final ReplyDelays delays = new ReplyDelays(() -> needsCoalescing, () -> nowNanos, new SimpleMeterRegistry());
 
   @Test
   void delaysOnlyRepeatedlyLateRepliesThatOthersFollow() {
