@@ -230,17 +230,24 @@ final class StatementBatcher {
             .handle(
                 (backend, failure) -> {
                   if (failure == null) {
-                    // Only reference writes depend on the members after admission, and they are
-                    // never batched.
-                    shard
-                        .barrier()
-                        .runWhenLowered(
-                            CatalogBarrier.Scope.SCHEMA, () -> sendBatch(purpose, backend));
+                    sendBatchAfterBarrier(purpose, backend);
                   } else {
                     failQueue(SqlException.from(failure));
                   }
                   return backend;
                 }));
+  }
+
+  /** Only reference writes depend on the members after admission, and they are never batched. */
+  private void sendBatchAfterBarrier(BackendPool.Purpose purpose, Backend backend) {
+    CatalogBarrier barrier = shard.barrier();
+    if (purpose == BackendPool.Purpose.SPARE && barrier.isRaised(CatalogBarrier.Scope.SCHEMA)) {
+      // Spare leases are outside the other quotas, so the change's commit could find no backend.
+      shard.pool().releaseBackend(purpose, backend);
+      barrier.runWhenLowered(CatalogBarrier.Scope.SCHEMA, this::acquireBackend);
+    } else {
+      barrier.runWhenLowered(CatalogBarrier.Scope.SCHEMA, () -> sendBatch(purpose, backend));
+    }
   }
 
   private void failQueue(SqlException error) {
