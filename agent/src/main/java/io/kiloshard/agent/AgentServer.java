@@ -118,7 +118,7 @@ public final class AgentServer implements ReloadableServer {
   @Override
   public void reloadConfig(ClusterConfig newConfig) {
     metrics.reloadConfig(newConfig);
-    context.addUsers(newConfig.users());
+    context.reloadConfig(newConfig);
   }
 
   @Override

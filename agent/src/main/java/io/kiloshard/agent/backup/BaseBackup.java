@@ -49,7 +49,7 @@ final class BaseBackup {
             "base-backup",
             () ->
                 runBackup(
-                    runtime.getAgent().getConfig(), runtime.getInfo().getPrimaryNode().address()));
+                    runtime.getAgent().getReloadedConfig(), runtime.getInfo().getPrimaryNode().address()));
   }
 
   boolean isDone() {
@@ -124,7 +124,7 @@ final class BaseBackup {
   private ProcessBuilder createProcess(ClusterConfig config, Address server) throws IOException {
     var builder =
         new ProcessBuilder(
-            PostgresInstallation.findInstallation().getProgram("pg_basebackup").toString(),
+            PostgresInstallation.findInstallation(config, server).getProgram("pg_basebackup").toString(),
             "--pgdata=" + directory,
             "--wal-method=none",
             "--checkpoint=fast",

@@ -48,6 +48,7 @@ public final class AgentContext {
 
   private final ClusterConfig config;
   private volatile ClusterConfig roleConfig;
+  private volatile ClusterConfig reloadedConfig;
   private final String name;
   private final List<EventLoop> eventLoops;
   private final ClusterClock clusterClock;
@@ -76,6 +77,7 @@ public final class AgentContext {
       MeterRegistry meterRegistry) {
     this.config = config;
     roleConfig = config;
+    reloadedConfig = config;
     this.name = name;
     this.eventLoops = eventLoops;
     this.clusterClock = clusterClock;
@@ -96,7 +98,14 @@ public final class AgentContext {
     return roleConfig;
   }
 
-  public synchronized void addUsers(List<UserConfig> users) {
+  /** Returns the configuration with the nodes that the file has now. */
+  public ClusterConfig getReloadedConfig() {
+    return reloadedConfig;
+  }
+
+  public synchronized void reloadConfig(ClusterConfig newConfig) {
+    reloadedConfig = newConfig;
+    List<UserConfig> users = newConfig.users();
     ClusterConfig known = roleConfig;
     roleConfig =
         known.withUsers(

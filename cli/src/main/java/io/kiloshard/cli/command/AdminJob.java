@@ -64,8 +64,16 @@ final class AdminJob implements AutoCloseable {
     return waitUntil(isComplete, _ -> false);
   }
 
+  ClusterStatus waitForRemoval(String shardName) throws IOException, InterruptedException {
+    // A cancellation makes the shard active again only if it still owns buckets.
+    return waitUntil(
+        status -> status.findShard(shardName).isEmpty(),
+        status ->
+            status.findShard(shardName).map(shard -> shard.state().equals("draining")).orElse(true));
+  }
+
   /** Ignores a cancellation of the moves while {@code continuesAfterCancel} holds. */
-  ClusterStatus waitUntil(
+  private ClusterStatus waitUntil(
       Predicate<ClusterStatus> isComplete, Predicate<ClusterStatus> continuesAfterCancel)
       throws IOException, InterruptedException {
     try (var progress = new ProgressBar(progressOutput, "Moving")) {
@@ -115,6 +123,12 @@ final class AdminJob implements AutoCloseable {
       Thread.sleep(POLL_INTERVAL);
     }
     return Optional.empty();
+  }
+
+  /** Returns a status that is not from a controller's cache. */
+  ClusterStatus readCurrentStatus() throws IOException, InterruptedException {
+    return waitForStatus(RETRY_TIMEOUT, _ -> true)
+        .orElseThrow(() -> new IOException("ZooKeeper is unavailable; repeat the command later"));
   }
 
   @Override

@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       DownCommand.class,
       RestartCommand.class,
+      UpgradePostgresqlCommand.class,
       StatusCommand.class,
       ShardCommand.class,
       RebalanceCommand.class,

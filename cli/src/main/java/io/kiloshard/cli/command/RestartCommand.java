@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.ProcessIdentity;
@@ -42,6 +43,7 @@ final class RestartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     LocalCluster cluster = options.openCluster();
+    ShardLauncher.checkPrograms(cluster.getConfig(), cluster.getLocalNodes());
     try (AdminJob job = AdminJob.connect(options);
         MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
       var processes = new HashMap<NodeConfig, Optional<ProcessIdentity>>();

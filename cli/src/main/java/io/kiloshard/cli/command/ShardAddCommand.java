@@ -200,14 +200,18 @@ final class ShardAddCommand implements Callable<Integer> {
     NodeProbe.checkPortsFree(newNodes);
     // Otherwise the supervisor would run one initdb for each node as soon as it sees them.
     cluster.markStopped(newNodes);
-    cluster = cluster.updateConfig(newConfig);
-    new ShardLauncher(newConfig).createMissingDirectories(nodes);
+    startShardNodes(cluster.updateConfig(newConfig), nodes);
+    return convertToNodeLists(newConfig, names);
+  }
+
+  static void startShardNodes(LocalCluster cluster, List<NodeConfig> nodes)
+      throws IOException, InterruptedException {
+    new ShardLauncher(cluster.getConfig()).createMissingDirectories(nodes);
     // Servers that start together would take the CPUs from the running shards.
     for (NodeConfig node : nodes) {
       cluster.startNodes(List.of(node));
       cluster.waitForNodes(List.of(node), START_TIMEOUT, _ -> {});
     }
-    return convertToNodeLists(newConfig, names);
   }
 
   private List<List<ShardNode>> findConfiguredShards(ClusterStatus status) throws IOException {
@@ -230,7 +234,7 @@ final class ShardAddCommand implements Callable<Integer> {
         .toList();
   }
 
-  private static List<List<ShardNode>> convertToNodeLists(
+  static List<List<ShardNode>> convertToNodeLists(
       ClusterConfig config, List<String> names) {
     return names.stream()
         .map(

@@ -1,5 +1,7 @@
 package io.kiloshard.cli.command;
 
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.controller.admin.AdminRequests.RemoveShard;
 import io.kiloshard.controller.status.ClusterStatus;
@@ -18,6 +20,12 @@ final class ShardRemoveCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME")
   String name;
 
+  @Option(
+      names = "--to",
+      paramLabel = "SHARD",
+      description = "Move all of its buckets, also the pinned ones, to this shard.")
+  @Nullable String successor;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminJob job = AdminJob.connect(options)) {
@@ -30,21 +38,13 @@ final class ShardRemoveCommand implements Callable<Integer> {
                   .filter(node -> node.role() == Role.SHARD && node.standbyOf() == null)
                   .isPresent();
       if (job.getInitialStatus().findShard(name).isPresent() || !hasLocalNodes) {
-        job.getController().sendRequest(RemoveShard.METHOD, new RemoveShard(name));
+        job.getController().sendRequest(RemoveShard.METHOD, new RemoveShard(name, successor));
       } else if (!MembershipCheck.checkMembers(options.readConfig(), job)) {
         throw new IllegalStateException(
             "no serving shard can confirm that %s has been removed; repeat the command later"
                 .formatted(name));
       }
-      // A cancellation makes the shard active again only if it still owns buckets.
-      ClusterStatus finalStatus =
-          job.waitUntil(
-              status -> status.findShard(name).isEmpty(),
-              status ->
-                  status
-                      .findShard(name)
-                      .map(shard -> shard.state().equals("draining"))
-                      .orElse(true));
+      ClusterStatus finalStatus = job.waitForRemoval(name);
       if (hasLocalNodes) {
         LocalCluster cluster = options.openCluster();
         cluster.deleteNodes(cluster.getConfig().getShardNodes(name));

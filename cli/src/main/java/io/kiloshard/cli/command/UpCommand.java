@@ -2,6 +2,7 @@ package io.kiloshard.cli.command;
 
 import static io.kiloshard.cli.command.ClusterOptions.checkRange;
 
+import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
@@ -207,6 +208,7 @@ final class UpCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "no node in " + cluster.getConfigFile() + " has an address of this host");
     }
+    ShardLauncher.checkPrograms(cluster.getConfig(), nodes);
     List<NodeConfig> stoppedNodes =
         nodes.stream().filter(node -> !cluster.isRunning(node)).toList();
     boolean wasDown = stoppedNodes.size() == nodes.size();

@@ -222,7 +222,8 @@ public final class LocalCluster {
     }
   }
 
-  private void stopAndErase(List<NodeConfig> nodes) throws IOException, InterruptedException {
+  /** Stops {@code nodes}, keeps them stopped, and deletes their directories. */
+  public void stopAndErase(List<NodeConfig> nodes) throws IOException, InterruptedException {
     stopNodes(nodes);
     for (NodeConfig node : nodes) {
       DurableFiles.deleteTree(config.getNodeDirectory(node.name()));

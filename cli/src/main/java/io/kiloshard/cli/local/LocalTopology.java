@@ -1,5 +1,6 @@
 package io.kiloshard.cli.local;
 
+import java.util.Objects;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -89,7 +90,9 @@ public final class LocalTopology {
                     shift.applyAsInt(node.electionPort()),
                     node.agent(),
                     node.standbyOf(),
-                    node.added()))
+                    node.added(),
+ node.zone(),
+ node.postgresBin()))
         .toList();
   }
 
@@ -129,6 +132,24 @@ public final class LocalTopology {
     return shardName;
   }
 
+  /** Adds shard {@code shardName}, with a node at the agent and in the zone of each template. */
+  public void addShardLike(String shardName, List<NodeConfig> templates, Path postgresBin) {
+    int standbyCount = 0;
+    for (NodeConfig template : templates) {
+      boolean isStandby = template.standbyOf() != null;
+      addNode(
+          NodeConfig.createShard(
+                  isStandby ? shardName + "-standby-" + standbyCount++ : shardName,
+                  HOST,
+                  nextPort,
+                  Objects.requireNonNull(template.agent()),
+                  isStandby ? shardName : null)
+              .asAdded()
+              .withZone(template.zone())
+              .withPostgresBin(postgresBin.toString()));
+    }
+  }
+
   /** Adds a standby node to shard {@code shardName} and returns it. */
   public NodeConfig addStandby(String shardName, boolean added) {
     List<String> usedNames = nodes.stream().map(NodeConfig::name).toList();
@@ -144,7 +165,15 @@ public final class LocalTopology {
     NodeConfig node =
         NodeConfig.createShard(
             name, HOST, nextPort, selectAgent(standbyOf == null ? name : standbyOf), standbyOf);
-    addNode(added ? node.asAdded() : node);
+    // A standby needs the programs of its shard, and a new shard gets those of the last one.
+    String postgresBin =
+        nodes.reversed().stream()
+            .filter(other -> other.role() == Role.SHARD)
+            .filter(other -> standbyOf == null || other.name().equals(standbyOf))
+            .findFirst()
+            .map(NodeConfig::postgresBin)
+            .orElse(null);
+    addNode((added ? node.asAdded() : node).withPostgresBin(postgresBin));
   }
 
   /** Prefers an agent without another node of the shard, then the one with the fewest primaries. */

@@ -72,7 +72,7 @@ final class DatabaseCopier {
     this.server = server;
     this.copyName = copyName;
     this.original = original;
-    installation = PostgresInstallation.findInstallation();
+    installation = PostgresInstallation.findInstallation(config, server);
     userRoles =
         Queries.queryColumn(
             original,

@@ -4,6 +4,10 @@ import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.core.config.Role;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
@@ -30,23 +34,31 @@ public final class ShardLauncher {
   private static final int WAL_SEGMENT_MEGABYTES = 4;
 
   private final ClusterConfig config;
-  private final PostgresInstallation installation;
 
-  public ShardLauncher(ClusterConfig config) throws IOException {
+  public ShardLauncher(ClusterConfig config) {
     this.config = config;
-    this.installation = PostgresInstallation.findInstallation();
   }
 
   /** Gives each of {@code nodes} that has no database an empty one, copied from a single initdb. */
   public void createMissingDirectories(List<NodeConfig> nodes) throws IOException {
-    List<NodeConfig> missingNodes =
-        nodes.stream()
-            .filter(
-                node -> !Files.exists(config.getNodeDirectory(node.name()).resolve("PG_VERSION")))
-            .toList();
-    if (missingNodes.isEmpty()) {
-      return;
+    Map<Path, List<NodeConfig>> missingNodesByPrograms = new LinkedHashMap<>();
+    for (NodeConfig node : nodes) {
+      if (!PostgresInstallation.isDataDirectory(config.getNodeDirectory(node.name()))) {
+        Path programs = PostgresInstallation.findInstallation(config, node).getBinaryDirectory();
+        missingNodesByPrograms.computeIfAbsent(programs, _ -> new ArrayList<>()).add(node);
+      }
     }
+    boolean isNewCluster = nodes.stream().noneMatch(NodeConfig::added);
+    for (var group : missingNodesByPrograms.entrySet()) {
+      createDirectories(
+          PostgresInstallation.openInstallation(group.getKey()), group.getValue(), isNewCluster);
+    }
+  }
+
+  private void createDirectories(
+      PostgresInstallation installation, List<NodeConfig> missingNodes, boolean isNewCluster)
+      throws IOException {
+    checkVersion(installation.readMajorVersion());
     Path root = Files.createDirectories(Path.of(config.dataDirectory()));
     Path template = Files.createTempDirectory(root, ".template");
     try {
@@ -55,8 +67,6 @@ public final class ShardLauncher {
           SUPERUSER_NAME,
           config.deriveShardPassword(SUPERUSER_NAME),
           WAL_SEGMENT_MEGABYTES);
-      checkVersion(template);
-      boolean isNewCluster = nodes.stream().noneMatch(NodeConfig::added);
       DatabaseLocale locale =
           (isNewCluster
                   ? Optional.ofNullable(config.locale())
@@ -82,6 +92,7 @@ public final class ShardLauncher {
   /** Writes the node's configuration files and returns its postgres command. */
   public ProcessBuilder prepareProcess(NodeConfig node) throws IOException {
     OrphanedBackends.killOrphans(config.getNodeDirectory(node.name()));
+    PostgresInstallation installation = PostgresInstallation.findInstallation(config, node);
     var replica = new ReplicaDirectory(config, installation, node.name());
     replica.runRestartRequest();
     createMissingDirectories(List.of(node));
@@ -97,16 +108,25 @@ public final class ShardLauncher {
         directory.resolve("pg_hba.conf"), PostgresParameters.formatAuthenticationRules(config));
     if (config.tls().internal()) {
       // PostgreSQL requires a key file that only its own account can read.
-      copyPrivateFile(
+      copyPrivateFile(installation,
           requireNonNull(config.tls().certificateFile()), directory.resolve("server.crt"));
-      copyPrivateFile(
+      copyPrivateFile(installation,
           requireNonNull(config.tls().keyFile()), directory.resolve(Replication.KEY_FILE));
     }
     return installation.createProcess("postgres", directory);
   }
 
-  private static void checkVersion(Path directory) throws IOException {
-    int majorVersion = Integer.parseInt(Files.readString(directory.resolve("PG_VERSION")).strip());
+  /** Throws unless the programs of each shard node in {@code nodes} can open its data. */
+  public static void checkPrograms(ClusterConfig config, List<NodeConfig> nodes)
+      throws IOException {
+    for (NodeConfig node : nodes) {
+      if (node.role() == Role.SHARD) {
+        var _ = PostgresInstallation.findInstallation(config, node);
+      }
+    }
+  }
+
+  private static void checkVersion(int majorVersion) throws IOException {
     if (majorVersion < PostgresInstallation.MIN_MAJOR_VERSION) {
       throw new IOException(
           "PostgreSQL %d is installed, but %d or newer is required"
@@ -134,7 +154,7 @@ public final class ShardLauncher {
     }
   }
 
-  private void copyPrivateFile(String source, Path target) throws IOException {
+  private static void copyPrivateFile(PostgresInstallation installation, String source, Path target) throws IOException {
     installation.writePrivateFile(target, Files.readString(Path.of(source)));
   }
 }

@@ -33,14 +33,11 @@ public final class ShardRestorer {
   private static final String LOCALE_FILE_NAME = "kiloshard-locale";
 
   private final ClusterConfig config;
-  private final PostgresInstallation installation;
   private final Archive archive;
   private final RestorePoint point;
 
-  public ShardRestorer(ClusterConfig config, Archive archive, RestorePoint point)
-      throws IOException {
+  public ShardRestorer(ClusterConfig config, Archive archive, RestorePoint point) {
     this.config = config;
-    this.installation = PostgresInstallation.findInstallation();
     this.archive = archive;
     this.point = point;
   }
@@ -54,7 +51,8 @@ public final class ShardRestorer {
     WalChain chain = archive.getChain(shard.id(), position.chainMillis());
     Path base = chain.getBaseDirectory(position.baseMillis());
     WalChain.Reader wal = chain.openReader(position);
-    copyBaseBackup(base, directory);
+    PostgresInstallation installation = PostgresInstallation.findInstallation(base);
+    copyBaseBackup(installation, base, directory);
     for (String name : OBSOLETE_FILE_NAMES) {
       Files.deleteIfExists(directory.resolve(name));
     }
@@ -74,7 +72,7 @@ public final class ShardRestorer {
     String timelineOption = "--recovery_target_timeline=" + timeline;
     WalReplay.replayToTarget(
         installation, directory, List.of(nameOption, timelineOption), wal::copyFile);
-    promoteShard(shard, directory, nameOption, timelineOption);
+    promoteShard(installation, shard, directory, nameOption, timelineOption);
     Path localeFile = directory.resolve(LOCALE_FILE_NAME);
     List<String> localeRow = List.of(Files.readString(localeFile).split("\t", -1));
     Files.delete(localeFile);
@@ -82,7 +80,7 @@ public final class ShardRestorer {
   }
 
   /** Verifies the copy, because cp silently omits the files that a concurrent prune has deleted. */
-  private void copyBaseBackup(Path base, Path directory) throws IOException {
+  private static void copyBaseBackup(PostgresInstallation installation, Path base, Path directory) throws IOException {
     PostgresInstallation.runToCompletion(
         new ProcessBuilder("cp", "-R", base.toString(), directory.toString()), "");
     var verification =
@@ -101,7 +99,7 @@ public final class ShardRestorer {
    * Repeats the replay from its last checkpoint, whose WAL is in pg_wal now. PostgreSQL exits with
    * an error unless it reaches the point.
    */
-  private void promoteShard(
+  private void promoteShard(PostgresInstallation installation, 
       ShardInfo shard, Path directory, String nameOption, String timelineOption)
       throws IOException {
     installation.writePrivateFile(directory.resolve("recovery.signal"), "");

@@ -19,8 +19,8 @@ public final class AdminRequests {
     public static final String METHOD = "controller.add_standby";
   }
 
-  /** Drains a shard and then removes it. */
-  public record RemoveShard(String name) {
+  /** Drains a shard and then removes it. A {@code successor} gets all of its buckets. */
+  public record RemoveShard(String name, @Nullable String successor) {
     public static final String METHOD = "controller.remove_shard";
   }
 

@@ -1,5 +1,7 @@
 package io.kiloshard.controller.admin;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import io.kiloshard.controller.admin.AdminRequests.AddShards;
 import io.kiloshard.controller.admin.AdminRequests.AddStandby;
 import io.kiloshard.controller.admin.AdminRequests.CancelAllMoves;
@@ -99,6 +101,9 @@ public final class AdminService {
   }
 
   private Empty removeShard(RemoveShard request) {
+    if (request.successor() != null) {
+      moveAllBuckets(request.name(), request.successor());
+    }
     MovePlan plan = state.readPlan();
     state.readFoundedTable();
     state.updateTable(
@@ -115,6 +120,7 @@ public final class AdminService {
                   .formatted(request.name(), pinnedBuckets));
           checkRequest(
               table.getBuckets(shard.id()).isEmpty()
+                  || request.successor() != null
                   || !plan.listBalancedShardIds(changed).isEmpty(),
               "all other active shards have only pinned buckets; run 'shard add' or 'bucket unpin' first");
           return changed;
@@ -122,13 +128,26 @@ public final class AdminService {
     return new Empty();
   }
 
+  private void moveAllBuckets(String sourceName, String targetName) {
+    checkRequest(!sourceName.equals(targetName), sourceName + " cannot be its own successor");
+    RoutingTable table = state.readFoundedTable();
+    int sourceId = getShard(table, sourceName).id();
+    int targetId = getActiveShard(table, targetName).id();
+    updatePlan(
+        plan -> {
+          int[] owners = plan.computeFinalOwners(table);
+          return plan.withMoves(
+              IntStream.range(0, owners.length)
+                  .filter(bucket -> owners[bucket] == sourceId)
+                  .boxed()
+                  .collect(Collectors.toMap(bucket -> bucket, _ -> targetId)));
+        });
+  }
+
   private Empty moveBucket(MoveBucket request) {
     int bucket = request.bucket();
     checkBucket(bucket);
-    ShardInfo target = getShard(state.readFoundedTable(), request.target());
-    checkRequest(
-        target.state() == ShardInfo.State.ACTIVE,
-        "shard " + target.name() + " is in state " + target.state());
+    ShardInfo target = getActiveShard(state.readFoundedTable(), request.target());
     return updatePlan(
         plan ->
             (request.pin() ? plan.withPin(bucket, /* isPinned= */ true) : plan)
@@ -221,6 +240,13 @@ public final class AdminService {
         .findShard(name)
         .orElseThrow(
             () -> new SqlException(SqlState.UNDEFINED_OBJECT, "no shard is named '" + name + "'"));
+  }
+
+  private static ShardInfo getActiveShard(RoutingTable table, String name) {
+    ShardInfo shard = getShard(table, name);
+    checkRequest(
+        shard.state() == ShardInfo.State.ACTIVE, "shard " + name + " is in state " + shard.state());
+    return shard;
   }
 
   private static void checkRequest(boolean valid, String message) {

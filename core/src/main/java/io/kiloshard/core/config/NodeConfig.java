@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param agent for a shard node, the name of the agent that serves it
  * @param standbyOf for a shard node created as a standby, the name of its shard
  * @param added whether a shard node joins after the cluster was founded
+ * @param zone the node's failure domain
+ * @param postgresBin for a shard node, the directory of its PostgreSQL programs
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record NodeConfig(
@@ -37,7 +39,9 @@ public record NodeConfig(
     int electionPort,
     @Nullable String agent,
     @Nullable String standbyOf,
-    boolean added) {
+    boolean added,
+    @Nullable String zone,
+    @Nullable String postgresBin) {
 
   public NodeConfig {
     checkPresent(name, "name");
@@ -57,6 +61,14 @@ public record NodeConfig(
         role == Role.SHARD || standbyOf == null,
         "standby_of",
         "key 'standby_of' is allowed only for role shard");
+    checkValue(
+        zone == null || zone.matches("[a-z0-9][a-z0-9._-]{0,62}"),
+        "zone",
+        "zone '" + zone + "' must be 1 to 63 lower-case letters, digits, dots, hyphens or underscores");
+    checkValue(
+        postgresBin == null || (role == Role.SHARD && postgresBin.startsWith("/")),
+        "postgres_bin",
+        "key 'postgres_bin' must be an absolute path, and is allowed only for role shard");
     port = resolvePort("port", port, role.defaultPort);
     rpcPort = resolvePort("rpc_port", rpcPort, role.defaultRpcPort);
     httpPort = resolvePort("http_port", httpPort, role == Role.SHARD ? 0 : rpcPort + 1);
@@ -68,16 +80,29 @@ public record NodeConfig(
   /** Creates a Java node whose remaining ports follow {@code rpcPort}. */
   public static NodeConfig createService(
       String name, Role role, String host, int port, int rpcPort) {
-    return new NodeConfig(name, role, host, null, port, rpcPort, 0, 0, 0, null, null, false);
+    return new NodeConfig(name, role, host, null, port, rpcPort, 0, 0, 0, null, null, false, null, null);
   }
 
   /** Creates a PostgreSQL node. */
   public static NodeConfig createShard(
       String name, String host, int port, String agent, @Nullable String standbyOf) {
-    return new NodeConfig(name, Role.SHARD, host, null, port, 0, 0, 0, 0, agent, standbyOf, false);
+    return new NodeConfig(name, Role.SHARD, host, null, port, 0, 0, 0, 0, agent, standbyOf, false, null, null);
   }
 
   public NodeConfig asAdded() {
+    return copyNode(true, zone, postgresBin);
+  }
+
+  public NodeConfig withZone(@Nullable String newZone) {
+    return copyNode(added, newZone, postgresBin);
+  }
+
+  public NodeConfig withPostgresBin(@Nullable String directory) {
+    return copyNode(added, zone, directory);
+  }
+
+  private NodeConfig copyNode(
+      boolean isAdded, @Nullable String newZone, @Nullable String newPostgresBin) {
     return new NodeConfig(
         name,
         role,
@@ -90,7 +115,9 @@ public record NodeConfig(
         electionPort,
         agent,
         standbyOf,
-        true);
+        isAdded,
+        newZone,
+        newPostgresBin);
   }
 
   /** Returns the name of the shard that this node of role shard belongs to. */

@@ -2,6 +2,13 @@ package io.kiloshard.core.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.config.Role;
+import java.util.stream.Stream;
+import java.util.regex.Matcher;
+import java.util.Optional;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.ClusterConfig;
 import com.sun.security.auth.module.UnixSystem;
 import io.kiloshard.core.file.DurableFiles;
 import java.io.File;
@@ -27,6 +34,8 @@ public final class PostgresInstallation {
 
   private static final int MAX_PROBED_MAJOR_VERSION = 30;
   private static final String DIRECTORY_VARIABLE = "KILOSHARD_POSTGRES_BIN";
+  private static final String VERSION_FILE_NAME = "PG_VERSION";
+  private static final Pattern MAJOR_VERSION = Pattern.compile("(?:^|\\(PostgreSQL\\) )(\\d{1,3})");
   private static final boolean IS_ROOT = new UnixSystem().getUid() == 0;
 
   private final Path binaryDirectory;
@@ -37,16 +46,109 @@ public final class PostgresInstallation {
     this.account = account;
   }
 
-  /** Uses KILOSHARD_POSTGRES_BIN if set, else the newest distribution package, else PATH. */
+  /** Uses the first of KILOSHARD_POSTGRES_BIN, else the newest distribution package, else PATH. */
   public static PostgresInstallation findInstallation() throws IOException {
     for (Path directory : listCandidateDirectories()) {
-      if (Files.isExecutable(directory.resolve("initdb"))) {
-        return new PostgresInstallation(directory.toAbsolutePath(), findAccount());
+      if (hasPrograms(directory)) {
+        return openInstallation(directory);
       }
     }
     throw new IOException(
         "initdb was not found; install PostgreSQL %d or newer, or set %s to its bin directory"
             .formatted(MIN_MAJOR_VERSION, DIRECTORY_VARIABLE));
+  }
+
+  /** Returns the first installation of the version with which {@code dataDirectory} was created. */
+  public static PostgresInstallation findInstallation(Path dataDirectory) throws IOException {
+    int majorVersion = readDataVersion(dataDirectory);
+    for (Path directory : listCandidateDirectories()) {
+      if (hasPrograms(directory) && openInstallation(directory).readMajorVersion() == majorVersion) {
+        return openInstallation(directory);
+      }
+    }
+    throw findInstallation().createVersionError(dataDirectory, DIRECTORY_VARIABLE);
+  }
+
+  /**
+   * Returns the installation in the node's {@code postgres_bin}, else one with the version of the
+   * shard's data on this host. Throws if it cannot open that data.
+   */
+  public static PostgresInstallation findInstallation(ClusterConfig config, NodeConfig node)
+      throws IOException {
+    Optional<Path> dataDirectory =
+        Stream.concat(Stream.of(node), config.getShardNodes(node.getShardName()).stream())
+            .map(member -> config.getNodeDirectory(member.name()))
+            .filter(PostgresInstallation::isDataDirectory)
+            .findFirst();
+    if (node.postgresBin() == null) {
+      return dataDirectory.isEmpty() ? findInstallation() : findInstallation(dataDirectory.get());
+    }
+    PostgresInstallation installation = openInstallation(Path.of(node.postgresBin()));
+    if (dataDirectory.isPresent()
+        && readDataVersion(dataDirectory.get()) != installation.readMajorVersion()) {
+      throw installation.createVersionError(dataDirectory.get(), "postgres_bin of " + node.name());
+    }
+    return installation;
+  }
+
+  /** Returns the installation whose client programs can copy {@code server}. */
+  public static PostgresInstallation findInstallation(ClusterConfig config, Address server)
+      throws IOException {
+    for (NodeConfig node : config.getNodes(Role.SHARD)) {
+      if (new Address(node.host(), node.port()).equals(server)) {
+        return findInstallation(config, node);
+      }
+    }
+    return findInstallation();
+  }
+
+  public static PostgresInstallation openInstallation(Path directory) throws IOException {
+    if (!hasPrograms(directory)) {
+      throw new IOException(directory + " is not a bin directory of PostgreSQL: it has no initdb");
+    }
+    return new PostgresInstallation(directory.toAbsolutePath().normalize(), findAccount());
+  }
+
+  public static boolean isDataDirectory(Path directory) {
+    return Files.exists(directory.resolve(VERSION_FILE_NAME));
+  }
+
+  /** Returns the major version that has created {@code dataDirectory}. */
+  public static int readDataVersion(Path dataDirectory) throws IOException {
+    return parseMajorVersion(Files.readString(dataDirectory.resolve(VERSION_FILE_NAME)));
+  }
+
+  public int readMajorVersion() throws IOException {
+    var builder = new ProcessBuilder(getProgram("postgres").toString(), "--version");
+    return parseMajorVersion(runToCompletion(builder, ""));
+  }
+
+  private static int parseMajorVersion(String text) throws IOException {
+    Matcher version = MAJOR_VERSION.matcher(text);
+    if (!version.find()) {
+      throw new IOException("'" + text.strip() + "' is not a version of PostgreSQL");
+    }
+    return Integer.parseInt(version.group(1));
+  }
+
+  private IOException createVersionError(Path dataDirectory, String parameter) throws IOException {
+    return new IOException(
+        ("%s has data of PostgreSQL %2$d, but the programs in %3$s have version %4$d; set %5$s to"
+                + " the bin directory of version %2$d. 'kiloshard upgrade-postgresql' changes the major version")
+            .formatted(
+                dataDirectory,
+                readDataVersion(dataDirectory),
+                binaryDirectory,
+                readMajorVersion(),
+                parameter));
+  }
+
+  private static boolean hasPrograms(Path directory) {
+    return Files.isExecutable(directory.resolve("initdb"));
+  }
+
+  public Path getBinaryDirectory() {
+    return binaryDirectory;
   }
 
   public Path getProgram(String name) {
@@ -191,18 +293,19 @@ public final class PostgresInstallation {
   private static List<Path> listCandidateDirectories() {
     String configured = System.getenv(DIRECTORY_VARIABLE);
     if (configured != null && !configured.isEmpty()) {
-      return List.of(Path.of(configured));
+      return splitSearchPath(configured);
     }
     List<Path> directories = new ArrayList<>();
     for (int major = MAX_PROBED_MAJOR_VERSION; major >= MIN_MAJOR_VERSION; major--) {
       directories.add(Path.of("/usr/lib/postgresql/" + major + "/bin"));
       directories.add(Path.of("/usr/pgsql-" + major + "/bin"));
     }
-    Pattern.compile(":")
-        .splitAsStream(System.getenv().getOrDefault("PATH", ""))
-        .map(Path::of)
-        .forEach(directories::add);
+    directories.addAll(splitSearchPath(System.getenv().getOrDefault("PATH", "")));
     return directories;
+  }
+
+  private static List<Path> splitSearchPath(String text) {
+    return Pattern.compile(":").splitAsStream(text).map(Path::of).toList();
   }
 
   private static String findAccount() throws IOException {

@@ -30,7 +30,9 @@ final class IdServers {
             0,
             null,
             null,
-            false));
+            false,
+            null,
+            null));
     ConfigFile.writeConfig(cluster.getConfigFile(), cluster.getConfig().withNodes(nodes));
     cluster.startNode(name);
     Polling.waitUntil(
