@@ -34,6 +34,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [slow-primary](slow-primary.md) | Probes that load does not explain find a slow machine, and a drain returns its backlog to the proxies |
 | [backups-at-full-size](backups-at-full-size.md) | Agents archive, restores fetch on demand, and the archive stores its schedule |
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
+| [major-upgrade](major-upgrade.md) | A shard moves to a spare of the new version and back; a failover leaves the lost primary's zone |
 | [standby-reads](standby-reads.md) | The primary's agent copies its constructed snapshot to the standby, finds subtransactions by commit time, and can always take the query back |
 | [standby-rebuild](standby-rebuild.md) | The launcher spools WAL on the standby, and replays it offline until the slot suffices |
 | [stale-disk-detection](stale-disk-detection.md) | Commit counters, remembered by proxies, agents, ZooKeeper and partner shards |

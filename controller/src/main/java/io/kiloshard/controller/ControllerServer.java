@@ -103,6 +103,7 @@ public final class ControllerServer implements ReloadableServer {
   @Override
   public void reloadConfig(ClusterConfig newConfig) {
     metrics.reloadConfig(newConfig);
+    replication.reloadConfig(newConfig);
   }
 
   @Override

@@ -244,7 +244,7 @@ public final class StandbySession {
     if (isPolling && nowNanos - pollStartNanos > SILENCE_TIMEOUT_NANOS) {
       close("the server is silent");
     } else if (!hasLease() && nowNanos - lastLeaseNanos > IDLE_TIMEOUT_NANOS) {
-      owner.closeSession("no read needs it");
+      owner.closeIdleSession();
     } else {
       pool.removeExpired(nowNanos);
       pollPosition();

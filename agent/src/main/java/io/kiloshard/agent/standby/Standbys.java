@@ -1,5 +1,7 @@
 package io.kiloshard.agent.standby;
 
+import java.util.Comparator;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.pacing.ShardMetrics;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -60,7 +62,7 @@ public final class Standbys {
     }
     isLagging = false;
     if (session == null || !session.isOpen()) {
-      List<ShardNode> nodes = runtime.listStandbys();
+      List<ShardNode> nodes = listStandbysByZone();
       if (nodes.isEmpty()) {
         return null;
       }
@@ -69,6 +71,19 @@ public final class Standbys {
       session = new StandbySession(runtime, primaryPool, node, this);
     }
     return session;
+  }
+
+  /** Every row passes through this agent, so the standbys in its zone come first. */
+  private List<ShardNode> listStandbysByZone() {
+    List<ShardNode> nodes = runtime.listStandbys();
+    if (nodes.size() < 2) {
+      return nodes;
+    }
+    Zones zones = Zones.from(runtime.getAgent().getReloadedConfig());
+    String agentName = runtime.getAgent().getName();
+    return nodes.stream()
+        .sorted(Comparator.comparing(node -> !zones.isSameZone(node.name(), agentName)))
+        .toList();
   }
 
   public void recordFallback(Fallback reason, @Nullable Throwable failure) {
@@ -111,8 +126,14 @@ public final class Standbys {
     }
   }
 
+  /** The next session starts with the preferred standby again. */
+  void closeIdleSession() {
+    sessionCount = 0;
+    closeSession("no read needs it");
+  }
+
   /** Closes the session without a suspension. */
-  void closeSession(String reason) {
+  private void closeSession(String reason) {
     StandbySession closed = session;
     session = null;
     if (closed != null) {

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.agent.AgentServer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.cli.local.RestoreStaging;
@@ -71,6 +72,9 @@ final class RunCommand implements Callable<Integer> {
     if (node.role() == Role.SHARD) {
       return runPostgres(node);
     }
+    if (node.role() == Role.CONTROLLER) {
+ Zones.listWarnings(config).forEach(warning -> LOG.warn("{}", warning));
+ }
     ReloadableServer server = startServer(config, node.role(), node.name());
     closeOnExit(server);
     ConfigWatcher.startWatching(options.getExistingConfigFile(), config, server::reloadConfig);

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.core.config.Zones;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
@@ -67,6 +68,7 @@ final class StatusCommand implements Callable<Integer> {
       String name,
       Role role,
       String host,
+      @Nullable String zone,
       int port,
       int httpPort,
       @Nullable Long pid,
@@ -97,11 +99,13 @@ final class StatusCommand implements Callable<Integer> {
     BackupState backup =
         status.shards().isEmpty() ? BackupState.NONE : fetchBackupState(cluster.getConfig());
     List<String> urls = cluster.getConfig().formatProxyUrls();
+    List<String> zoneWarnings = Zones.listWarnings(cluster.getConfig());
     if (json) {
       ObjectNode root = Json.MAPPER.valueToTree(status);
       root.putPOJO("backup", backup)
           .putPOJO("urls", urls)
           .putPOJO("nodes", nodes.join())
+          .putPOJO("zone_warnings", zoneWarnings)
           .putPOJO("clocks", clocks.join())
           .putPOJO("snapshot_errors", snapshotErrors.join())
           .putPOJO("witness_waits", witnessWaits.join())
@@ -115,6 +119,7 @@ final class StatusCommand implements Callable<Integer> {
       witnessWaits.join().forEach(wait -> options.getOutput().println(wait.formatMessage()));
       ScatterReport.printStatements(options.getOutput(), scattered.join());
       printMissingClocks(clocks.join());
+      zoneWarnings.forEach(warning -> options.getOutput().println("warning: " + warning));
       snapshotErrors
           .join()
           .forEach(
@@ -183,6 +188,7 @@ final class StatusCommand implements Callable<Integer> {
   private static List<NodeStatus> probeNodes(LocalCluster cluster) {
     ClusterConfig config = cluster.getConfig();
     Set<NodeConfig> unreadyNodes = Set.copyOf(NodeProbe.findUnreadyNodes(config, config.nodes()));
+    Zones zones = Zones.from(config);
     List<NodeStatus> statuses = new ArrayList<>();
     for (NodeConfig node : config.nodes()) {
       Long pid =
@@ -193,6 +199,7 @@ final class StatusCommand implements Callable<Integer> {
               node.name(),
               node.role(),
               node.host(),
+              zones.findZone(node.name()),
               node.listPorts().getFirst(),
               node.httpPort(),
               pid,

@@ -2,6 +2,7 @@ package io.kiloshard.cli.command;
 
 import static io.kiloshard.cli.command.ClusterOptions.checkRange;
 
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
@@ -116,6 +117,8 @@ final class UpCommand implements Callable<Integer> {
       }
       cluster = cluster.updateConfig(config);
     }
+    Zones.listWarnings(config)
+.forEach(warning -> options.getProgressOutput().println("warning: " + warning));
     startCluster(cluster);
     if (options.configFile == null
         && config.nodes().stream().anyMatch(node -> node.standbyOf() != null)) {

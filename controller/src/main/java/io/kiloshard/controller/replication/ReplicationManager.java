@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
@@ -33,6 +34,7 @@ public final class ReplicationManager {
   private final IntFunction<ShardHealth> healthSource;
   private final Map<Integer, ShardWorker> workers = new ConcurrentHashMap<>();
   private volatile @Nullable RoutingTable routingTable;
+  private volatile Zones zones;
 
   /** {@code healthSource} gets a shard ID. */
   public ReplicationManager(
@@ -44,7 +46,12 @@ public final class ReplicationManager {
     this.config = config;
     this.store = store;
     this.client = client;
+    zones = Zones.from(config);
     store.watchRoutingTable(table -> routingTable = table);
+  }
+
+  public void reloadConfig(ClusterConfig newConfig) {
+    zones = Zones.from(newConfig);
   }
 
   /** Runs until the thread is interrupted. */
@@ -142,6 +149,7 @@ public final class ReplicationManager {
     private synchronized void runRound() throws InterruptedException {
       replicas.updateRoutingTable(Objects.requireNonNull(routingTable));
       replicator.setHealth(healthSource.apply(shard.id()));
+      replicator.setZones(zones);
       replicator.runRound();
       while (replicator.isPromoting()) {
         Thread.sleep(PROMOTION_ROUND_INTERVAL);

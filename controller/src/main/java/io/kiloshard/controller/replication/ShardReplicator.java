@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -37,6 +38,7 @@ final class ShardReplicator {
   private final long timeoutMillis;
   private final SlowPrimaryDrainer slowPrimaryDrainer;
   private ShardHealth health = ShardHealth.UNKNOWN;
+  private Zones zones = Zones.NONE;
   private Map<String, Long> claimedSessionIds = Map.of();
   private @Nullable ClaimedState claim;
   private @Nullable StandbyManager standbys;
@@ -55,6 +57,10 @@ final class ShardReplicator {
 
   void setHealth(ShardHealth health) {
     this.health = health;
+  }
+
+  void setZones(Zones zones) {
+    this.zones = zones;
   }
 
   /** Probes the nodes and takes the next step toward a primary with promotable standbys. */
@@ -123,6 +129,10 @@ final class ShardReplicator {
     List<String> names =
         Candidates.findCandidates(state, statuses, replicas).keySet().stream()
             .filter(name -> target == null || name.equals(target))
+            // The primary's zone works, and the operator has placed the primary there.
+            .sorted(
+                Comparator.<String, Boolean>comparing(health.slowNodes()::contains)
+                    .thenComparing(name -> !zones.isSameZone(name, state.primary())))
             .toList();
     if (names.isEmpty()) {
       throw createRefusal(
@@ -309,6 +319,9 @@ final class ShardReplicator {
                     node -> node.getKey().equals(preferredPrimary))
                 .thenComparing(node -> replicas.isAgentKnownToRun(node.getKey()))
                 .thenComparing(node -> node.getKey().equals(current.getState().primary()))
+                .thenComparing(node -> !health.slowNodes().contains(node.getKey()))
+                // The rest of the lost primary's zone may be about to fail too.
+                .thenComparing(node -> !zones.isSameZone(node.getKey(), current.getState().primary()))
                 .thenComparingLong(node -> node.getValue().lsn()))
         .ifPresent(
             node -> {

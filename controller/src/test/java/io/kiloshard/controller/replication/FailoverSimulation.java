@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
@@ -43,6 +44,7 @@ final class FailoverSimulation {
   ShardInfo publishedShard = ShardInfo.createInitial(0, "replica-0", "identity", List.of());
   int removalCount;
   ShardHealth health = ShardHealth.UNKNOWN;
+  Zones zones = Zones.NONE;
   CompletableFuture<Boolean> drainReply = CompletableFuture.completedFuture(true);
   int drainRequestCount;
 

@@ -40,6 +40,7 @@ final class SimulatedController implements ReplicaSet {
 
   void runRound() {
     replicator.setHealth(simulation.health);
+    replicator.setZones(simulation.zones);
     runExclusively(replicator::runRound);
   }
 

@@ -204,7 +204,7 @@ class SlowReplicaTest {
     return simulation;
   }
 
-  private static FailoverSimulation startShard(int standbyCount) {
+  static FailoverSimulation startShard(int standbyCount) {
     FailoverSimulation simulation =
         IntStream.range(0, 100)
             .mapToObj(seed -> new FailoverSimulation(seed, Defect.NONE))

@@ -39,7 +39,11 @@ public final class ClusterClock {
   public ClusterClock(LongSupplier counter, int sourceCount) {
     this.counter = counter;
     sources = Stream.generate(SourceSamples::new).limit(sourceCount).toList();
-    quorumSize = toleratesFrozenSource(sourceCount) ? (sourceCount + 3) / 2 : sourceCount / 2 + 1;
+    quorumSize = computeQuorumSize(sourceCount);
+  }
+
+  public static int computeQuorumSize(int sourceCount) {
+    return toleratesFrozenSource(sourceCount) ? (sourceCount + 3) / 2 : sourceCount / 2 + 1;
   }
 
   /** From four sources on, any two quorums can share two sources although one source is down. */

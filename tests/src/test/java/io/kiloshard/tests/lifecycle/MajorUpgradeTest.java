@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kiloshard.core.config.Setting;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -42,7 +43,9 @@ class MajorUpgradeTest {
     int newerVersion =
         PostgresInstallation.openInstallation(Path.of(newerDirectory)).readMajorVersion();
     assumeTrue(older.readMajorVersion() < newerVersion);
-    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start()) {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1)
+// A failover on a busy host would give the clients other errors.
+.withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 10_000).start()) {
       cluster.runCommand("shard", "add-standby", "shard-1");
       cluster.runCommand("bucket", "move", "5", "--to", "shard-0", "--pin");
       createSchema(cluster);
