@@ -78,9 +78,11 @@ final class UpgradePostgresqlCommand implements Callable<Integer> {
 
   /** Returns the configured members, including one whose buckets are on its spare. */
   private static List<String> listShardNames(ClusterConfig config, ClusterStatus status) {
-    return config.getNodes(Role.SHARD).stream()
-        .map(NodeConfig::name)
-        .filter(name -> !name.endsWith(SPARE_SUFFIX))
+    List<String> names = config.getNodes(Role.SHARD).stream().map(NodeConfig::name).toList();
+    // A restored cluster can have a spare without its shard, which is then an ordinary shard.
+    List<String> spareNames = names.stream().map(name -> name + SPARE_SUFFIX).toList();
+    return names.stream()
+        .filter(name -> !spareNames.contains(name))
         .filter(name -> hasShard(status, name) || hasShard(status, name + SPARE_SUFFIX))
         .toList();
   }
