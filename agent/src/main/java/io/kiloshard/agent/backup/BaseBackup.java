@@ -49,7 +49,8 @@ final class BaseBackup {
             "base-backup",
             () ->
                 runBackup(
-                    runtime.getAgent().getReloadedConfig(), runtime.getInfo().getPrimaryNode().address()));
+                    runtime.getAgent().getReloadedConfig(),
+                    runtime.getInfo().getPrimaryNode().address()));
   }
 
   boolean isDone() {
@@ -124,7 +125,9 @@ final class BaseBackup {
   private ProcessBuilder createProcess(ClusterConfig config, Address server) throws IOException {
     var builder =
         new ProcessBuilder(
-            PostgresInstallation.findInstallation(config, server).getProgram("pg_basebackup").toString(),
+            PostgresInstallation.findInstallation(config, server)
+                .getProgram("pg_basebackup")
+                .toString(),
             "--pgdata=" + directory,
             "--wal-method=none",
             "--checkpoint=fast",

@@ -1,13 +1,13 @@
 package io.kiloshard.agent.standby;
 
-import java.util.Comparator;
-import io.kiloshard.core.config.Zones;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.pacing.ShardMetrics;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.Environment;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.ShardNode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;

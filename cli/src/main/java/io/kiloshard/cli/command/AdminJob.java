@@ -69,7 +69,10 @@ final class AdminJob implements AutoCloseable {
     return waitUntil(
         status -> status.findShard(shardName).isEmpty(),
         status ->
-            status.findShard(shardName).map(shard -> shard.state().equals("draining")).orElse(true));
+            status
+                .findShard(shardName)
+                .map(shard -> shard.state().equals("draining"))
+                .orElse(true));
   }
 
   /** Ignores a cancellation of the moves while {@code continuesAfterCancel} holds. */

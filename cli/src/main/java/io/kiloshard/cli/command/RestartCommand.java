@@ -1,9 +1,9 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.ProcessIdentity;
+import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;

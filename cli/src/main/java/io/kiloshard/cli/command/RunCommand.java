@@ -1,6 +1,5 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.core.config.Zones;
 import io.kiloshard.agent.AgentServer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.cli.local.RestoreStaging;
@@ -15,6 +14,7 @@ import io.kiloshard.core.config.ConfigWatcher;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.cpu.CompilerPriority;
 import io.kiloshard.core.replication.RestartRequest;
 import io.kiloshard.id.IdServer;
@@ -73,8 +73,8 @@ final class RunCommand implements Callable<Integer> {
       return runPostgres(node);
     }
     if (node.role() == Role.CONTROLLER) {
- Zones.listWarnings(config).forEach(warning -> LOG.warn("{}", warning));
- }
+      Zones.listWarnings(config).forEach(warning -> LOG.warn("{}", warning));
+    }
     ReloadableServer server = startServer(config, node.role(), node.name());
     closeOnExit(server);
     ConfigWatcher.startWatching(options.getExistingConfigFile(), config, server::reloadConfig);

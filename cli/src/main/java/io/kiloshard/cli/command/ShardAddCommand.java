@@ -234,8 +234,7 @@ final class ShardAddCommand implements Callable<Integer> {
         .toList();
   }
 
-  static List<List<ShardNode>> convertToNodeLists(
-      ClusterConfig config, List<String> names) {
+  static List<List<ShardNode>> convertToNodeLists(ClusterConfig config, List<String> names) {
     return names.stream()
         .map(
             name ->

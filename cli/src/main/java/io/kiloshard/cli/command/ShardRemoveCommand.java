@@ -1,16 +1,16 @@
 package io.kiloshard.cli.command;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.controller.admin.AdminRequests.RemoveShard;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.Role;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "remove", description = "Move a shard's buckets away, then remove it.")

@@ -1,6 +1,5 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.core.config.Zones;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
@@ -14,6 +13,7 @@ import io.kiloshard.core.clock.ClockStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.replication.WitnessWait;

@@ -2,14 +2,13 @@ package io.kiloshard.cli.command;
 
 import static io.kiloshard.cli.command.ClusterOptions.checkRange;
 
-import io.kiloshard.core.config.Zones;
-import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.local.RestoreStaging;
 import io.kiloshard.cli.local.UnservedShardException;
 import io.kiloshard.cli.node.HostResources;
+import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -18,6 +17,7 @@ import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.routing.Buckets;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,7 +118,7 @@ final class UpCommand implements Callable<Integer> {
       cluster = cluster.updateConfig(config);
     }
     Zones.listWarnings(config)
-.forEach(warning -> options.getProgressOutput().println("warning: " + warning));
+        .forEach(warning -> options.getProgressOutput().println("warning: " + warning));
     startCluster(cluster);
     if (options.configFile == null
         && config.nodes().stream().anyMatch(node -> node.standbyOf() != null)) {

@@ -1,6 +1,5 @@
 package io.kiloshard.cli.command;
 
-import java.util.Optional;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -93,7 +93,8 @@ final class UpgradePostgresqlCommand implements Callable<Integer> {
     Optional<String> primary =
         job.readCurrentStatus().findShard(name).map(ClusterStatus.Shard::primary);
     if (primary.isPresent()
-        && PostgresInstallation.readDataVersion(options.readConfig().getNodeDirectory(primary.get()))
+        && PostgresInstallation.readDataVersion(
+                options.readConfig().getNodeDirectory(primary.get()))
             != installation.readMajorVersion()) {
       if (!isMember(job, spareName)) {
         configureSpare(name, spareName, installation.getBinaryDirectory());

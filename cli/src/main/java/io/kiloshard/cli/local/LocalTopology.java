@@ -1,6 +1,5 @@
 package io.kiloshard.cli.local;
 
-import java.util.Objects;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +91,8 @@ public final class LocalTopology {
                     node.agent(),
                     node.standbyOf(),
                     node.added(),
- node.zone(),
- node.postgresBin()))
+                    node.zone(),
+                    node.postgresBin()))
         .toList();
   }
 

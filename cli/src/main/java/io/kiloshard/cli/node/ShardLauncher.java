@@ -4,13 +4,10 @@ import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 import static java.util.Objects.requireNonNull;
 
-import io.kiloshard.core.config.Role;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
@@ -21,7 +18,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -108,10 +108,14 @@ public final class ShardLauncher {
         directory.resolve("pg_hba.conf"), PostgresParameters.formatAuthenticationRules(config));
     if (config.tls().internal()) {
       // PostgreSQL requires a key file that only its own account can read.
-      copyPrivateFile(installation,
-          requireNonNull(config.tls().certificateFile()), directory.resolve("server.crt"));
-      copyPrivateFile(installation,
-          requireNonNull(config.tls().keyFile()), directory.resolve(Replication.KEY_FILE));
+      copyPrivateFile(
+          installation,
+          requireNonNull(config.tls().certificateFile()),
+          directory.resolve("server.crt"));
+      copyPrivateFile(
+          installation,
+          requireNonNull(config.tls().keyFile()),
+          directory.resolve(Replication.KEY_FILE));
     }
     return installation.createProcess("postgres", directory);
   }
@@ -154,7 +158,8 @@ public final class ShardLauncher {
     }
   }
 
-  private static void copyPrivateFile(PostgresInstallation installation, String source, Path target) throws IOException {
+  private static void copyPrivateFile(PostgresInstallation installation, String source, Path target)
+      throws IOException {
     installation.writePrivateFile(target, Files.readString(Path.of(source)));
   }
 }

@@ -80,7 +80,8 @@ public final class ShardRestorer {
   }
 
   /** Verifies the copy, because cp silently omits the files that a concurrent prune has deleted. */
-  private static void copyBaseBackup(PostgresInstallation installation, Path base, Path directory) throws IOException {
+  private static void copyBaseBackup(PostgresInstallation installation, Path base, Path directory)
+      throws IOException {
     PostgresInstallation.runToCompletion(
         new ProcessBuilder("cp", "-R", base.toString(), directory.toString()), "");
     var verification =
@@ -99,8 +100,12 @@ public final class ShardRestorer {
    * Repeats the replay from its last checkpoint, whose WAL is in pg_wal now. PostgreSQL exits with
    * an error unless it reaches the point.
    */
-  private void promoteShard(PostgresInstallation installation, 
-      ShardInfo shard, Path directory, String nameOption, String timelineOption)
+  private void promoteShard(
+      PostgresInstallation installation,
+      ShardInfo shard,
+      Path directory,
+      String nameOption,
+      String timelineOption)
       throws IOException {
     installation.writePrivateFile(directory.resolve("recovery.signal"), "");
     PostgresInstallation.runToCompletion(

@@ -1,7 +1,5 @@
 package io.kiloshard.controller.admin;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import io.kiloshard.controller.admin.AdminRequests.AddShards;
 import io.kiloshard.controller.admin.AdminRequests.AddStandby;
 import io.kiloshard.controller.admin.AdminRequests.CancelAllMoves;
@@ -35,6 +33,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Validates admin requests and records them by compare-and-set, so it needs no leadership. */
 public final class AdminService {

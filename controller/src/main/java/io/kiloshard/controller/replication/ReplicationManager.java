@@ -1,9 +1,9 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.RoutingTable;

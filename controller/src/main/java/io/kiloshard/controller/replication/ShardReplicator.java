@@ -321,7 +321,8 @@ final class ShardReplicator {
                 .thenComparing(node -> node.getKey().equals(current.getState().primary()))
                 .thenComparing(node -> !health.slowNodes().contains(node.getKey()))
                 // The rest of the lost primary's zone may be about to fail too.
-                .thenComparing(node -> !zones.isSameZone(node.getKey(), current.getState().primary()))
+                .thenComparing(
+                    node -> !zones.isSameZone(node.getKey(), current.getState().primary()))
                 .thenComparingLong(node -> node.getValue().lsn()))
         .ifPresent(
             node -> {

@@ -1,8 +1,8 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.core.config.Zones;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.Replication;

@@ -64,7 +64,9 @@ public record NodeConfig(
     checkValue(
         zone == null || zone.matches("[a-z0-9][a-z0-9._-]{0,62}"),
         "zone",
-        "zone '" + zone + "' must be 1 to 63 lower-case letters, digits, dots, hyphens or underscores");
+        "zone '"
+            + zone
+            + "' must be 1 to 63 lower-case letters, digits, dots, hyphens or underscores");
     checkValue(
         postgresBin == null || (role == Role.SHARD && postgresBin.startsWith("/")),
         "postgres_bin",
@@ -80,13 +82,15 @@ public record NodeConfig(
   /** Creates a Java node whose remaining ports follow {@code rpcPort}. */
   public static NodeConfig createService(
       String name, Role role, String host, int port, int rpcPort) {
-    return new NodeConfig(name, role, host, null, port, rpcPort, 0, 0, 0, null, null, false, null, null);
+    return new NodeConfig(
+        name, role, host, null, port, rpcPort, 0, 0, 0, null, null, false, null, null);
   }
 
   /** Creates a PostgreSQL node. */
   public static NodeConfig createShard(
       String name, String host, int port, String agent, @Nullable String standbyOf) {
-    return new NodeConfig(name, Role.SHARD, host, null, port, 0, 0, 0, 0, agent, standbyOf, false, null, null);
+    return new NodeConfig(
+        name, Role.SHARD, host, null, port, 0, 0, 0, 0, agent, standbyOf, false, null, null);
   }
 
   public NodeConfig asAdded() {

@@ -69,7 +69,12 @@ public record Zones(Map<String, String> zonesByNode) {
           warnings.add(
               "the loss of zone %s leaves %d of %d nodes with role %s, but %d must run for %s"
                   .formatted(
-                      zone, survivorCount, nodes.size(), quorum.role(), requiredCount, quorum.purpose()));
+                      zone,
+                      survivorCount,
+                      nodes.size(),
+                      quorum.role(),
+                      requiredCount,
+                      quorum.purpose()));
         }
       }
     }
@@ -84,7 +89,9 @@ public record Zones(Map<String, String> zonesByNode) {
         .count();
   }
 
-  /** {@code sizeFunction} maps the number of nodes with {@code role} to the number that must run. */
+  /**
+   * {@code sizeFunction} maps the number of nodes with {@code role} to the number that must run.
+   */
   private record Quorum(Role role, IntUnaryOperator sizeFunction, String purpose) {
     static final List<Quorum> ALL =
         List.of(

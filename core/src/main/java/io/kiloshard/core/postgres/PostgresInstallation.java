@@ -2,15 +2,12 @@ package io.kiloshard.core.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.kiloshard.core.routing.Address;
-import io.kiloshard.core.config.Role;
-import java.util.stream.Stream;
-import java.util.regex.Matcher;
-import java.util.Optional;
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.ClusterConfig;
 import com.sun.security.auth.module.UnixSystem;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.routing.Address;
 import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -23,7 +20,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Runs the programs of a PostgreSQL installation. PostgreSQL does not run as root, so under root
@@ -62,7 +62,8 @@ public final class PostgresInstallation {
   public static PostgresInstallation findInstallation(Path dataDirectory) throws IOException {
     int majorVersion = readDataVersion(dataDirectory);
     for (Path directory : listCandidateDirectories()) {
-      if (hasPrograms(directory) && openInstallation(directory).readMajorVersion() == majorVersion) {
+      if (hasPrograms(directory)
+          && openInstallation(directory).readMajorVersion() == majorVersion) {
         return openInstallation(directory);
       }
     }

@@ -8,10 +8,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.kiloshard.core.config.Setting;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.CommandResult;
@@ -43,9 +43,13 @@ class MajorUpgradeTest {
     int newerVersion =
         PostgresInstallation.openInstallation(Path.of(newerDirectory)).readMajorVersion();
     assumeTrue(older.readMajorVersion() < newerVersion);
-    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1)
-// A failover on a busy host would give the clients other errors.
-.withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 10_000).start()) {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .withShards(2)
+            .withProxies(1)
+            // A failover on a busy host would give the clients other errors.
+            .withSetting(Setting.FAILOVER_TIMEOUT_MILLIS, 10_000)
+            .start()) {
       cluster.runCommand("shard", "add-standby", "shard-1");
       cluster.runCommand("bucket", "move", "5", "--to", "shard-0", "--pin");
       createSchema(cluster);
@@ -57,7 +61,8 @@ class MajorUpgradeTest {
         load.waitForProgress();
         // The first interruption is before any move, and the second while shard-0 is no member.
         cluster.runCommand("moves", "pause");
-        interruptUpgrade(cluster, () -> !cluster.getStatus().at("/plan/targets_by_bucket").isEmpty());
+        interruptUpgrade(
+            cluster, () -> !cluster.getStatus().at("/plan/targets_by_bucket").isEmpty());
         cluster.runCommand("moves", "resume");
         Polling.waitUntil(
             "shard-0 is removed",
@@ -69,7 +74,8 @@ class MajorUpgradeTest {
 
         load.waitForProgress();
         assertThat(load.getErrors())
-            .allSatisfy(error -> assertThat(error.getSQLState()).as("%s", error).isEqualTo("40001"));
+            .allSatisfy(
+                error -> assertThat(error.getSQLState()).as("%s", error).isEqualTo("40001"));
         stepCount = load.countSteps();
       }
       assertThat(listShardNodeNames(cluster)).isEqualTo(nodeNames);
@@ -84,14 +90,18 @@ class MajorUpgradeTest {
       cluster.runCommand("shard", "add", "--no-rebalance");
       for (String name : listShardNodeNames(cluster)) {
         Path directory = cluster.getConfig().getNodeDirectory(name);
-        assertThat(PostgresInstallation.readDataVersion(directory)).as(name).isEqualTo(newerVersion);
+        assertThat(PostgresInstallation.readDataVersion(directory))
+            .as(name)
+            .isEqualTo(newerVersion);
       }
       try (Connection connection = cluster.openConnection()) {
         assertThat(TransferLoad.checkState(connection)).isGreaterThanOrEqualTo(stepCount);
-        assertThat(queryString(connection, "SELECT count(*) FROM orders_by_country")).isEqualTo("100");
+        assertThat(queryString(connection, "SELECT count(*) FROM orders_by_country"))
+            .isEqualTo("100");
         assertThat(queryLong(connection, "INSERT INTO notes (body) VALUES ('b') RETURNING note_id"))
             .isGreaterThan(1);
-        assertSqlState("23505", connection, "INSERT INTO orders (buyer_id, code) VALUES (500, 'c7')");
+        assertSqlState(
+            "23505", connection, "INSERT INTO orders (buyer_id, code) VALUES (500, 'c7')");
       }
     }
   }
@@ -165,6 +175,7 @@ class MajorUpgradeTest {
         .getStatus()
         .path("shards")
         .valueStream()
-        .collect(Collectors.toMap(shard -> shard.path("name").asText(), shard -> shard.path("buckets")));
+        .collect(
+            Collectors.toMap(shard -> shard.path("name").asText(), shard -> shard.path("buckets")));
   }
 }

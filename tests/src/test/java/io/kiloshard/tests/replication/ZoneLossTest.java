@@ -3,7 +3,6 @@ package io.kiloshard.tests.replication;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
@@ -17,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -121,9 +121,12 @@ class ZoneLossTest extends FailoverFixture {
 
   private static void writeZones(ClusterConfig config, Function<String, String> zoneFunction) {
     List<NodeConfig> nodes =
-        config.nodes().stream().map(node -> node.withZone(zoneFunction.apply(node.name()))).toList();
+        config.nodes().stream()
+            .map(node -> node.withZone(zoneFunction.apply(node.name())))
+            .toList();
     try {
-      ConfigFile.writeConfig(Path.of(config.dataDirectory(), "cluster.yaml"), config.withNodes(nodes));
+      ConfigFile.writeConfig(
+          Path.of(config.dataDirectory(), "cluster.yaml"), config.withNodes(nodes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
