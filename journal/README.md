@@ -34,6 +34,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [slow-primary](slow-primary.md) | Probes that load does not explain find a slow machine, and a drain returns its backlog to the proxies |
 | [backups-at-full-size](backups-at-full-size.md) | Agents archive, restores fetch on demand, and the archive stores its schedule |
 | [wraparound](wraparound.md) | Ages are bounded on both sides, and DDL cancels a vacuum while that is safe |
+| [major-upgrade](major-upgrade.md) | A shard moves to a spare of the new version and back; a failover leaves the lost primary's zone |
 | [standby-reads](standby-reads.md) | The primary's agent copies its constructed snapshot to the standby, finds subtransactions by commit time, and can always take the query back |
 | [standby-rebuild](standby-rebuild.md) | The launcher spools WAL on the standby, and replays it offline until the slot suffices |
 | [stale-disk-detection](stale-disk-detection.md) | Commit counters, remembered by proxies, agents, ZooKeeper and partner shards |
@@ -59,6 +60,8 @@ time. The [manual](../README.md#manual) describes today's.
 | [plan-cache](plan-cache.md) | Inlined literals become parameters of a shared plan |
 | [literal-patterns](literal-patterns.md) | Literal SQL is compared with a parsed text, and nested literals become parameters once they vary |
 | [offset-paging](offset-paging.md) | A rank search whose last round proves itself |
+| [time-partitions](time-partitions.md) | The entries of a global index are partitioned like their table, and all partitions share their claims |
+| [large-catalogs](large-catalogs.md) | A schema change reads a scope of the tables, and stores and sends a delta |
 | [schema-changes](schema-changes.md) | Run the DDL, read the resulting schema, and roll back if it breaks a rule |
 | [client-sessions](client-sessions.md) | The proxy holds session state, so backends are shared |
 | [functions-and-triggers](functions-and-triggers.md) | A body is accepted if it provably stays in its bucket |
@@ -120,6 +123,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
 | [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses, and a very slow one hands its listings over |
+| [page-cache-at-full-size](page-cache-at-full-size.md) | Writes still wait for the caching agent, because closed timestamps would make every page wait for the slowest machine. Commit timestamps order the writes of one row |
 | [slow-shard-share](slow-shard-share.md) | A shard that stays slow gets half of a client's pool, and a short queue |
 | [admission-pipeline](admission-pipeline.md) | One list of stages, one wait reason at a time, and the client's deadline |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |

@@ -6,9 +6,11 @@ import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.Role;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "remove", description = "Move a shard's buckets away, then remove it.")
@@ -17,6 +19,12 @@ final class ShardRemoveCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "NAME")
   String name;
+
+  @Option(
+      names = "--to",
+      paramLabel = "SHARD",
+      description = "Move all of its buckets, also the pinned ones, to this shard.")
+  @Nullable String successor;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -30,21 +38,13 @@ final class ShardRemoveCommand implements Callable<Integer> {
                   .filter(node -> node.role() == Role.SHARD && node.standbyOf() == null)
                   .isPresent();
       if (job.getInitialStatus().findShard(name).isPresent() || !hasLocalNodes) {
-        job.getController().sendRequest(RemoveShard.METHOD, new RemoveShard(name));
+        job.getController().sendRequest(RemoveShard.METHOD, new RemoveShard(name, successor));
       } else if (!MembershipCheck.checkMembers(options.readConfig(), job)) {
         throw new IllegalStateException(
             "no serving shard can confirm that %s has been removed; repeat the command later"
                 .formatted(name));
       }
-      // A cancellation makes the shard active again only if it still owns buckets.
-      ClusterStatus finalStatus =
-          job.waitUntil(
-              status -> status.findShard(name).isEmpty(),
-              status ->
-                  status
-                      .findShard(name)
-                      .map(shard -> shard.state().equals("draining"))
-                      .orElse(true));
+      ClusterStatus finalStatus = job.waitForRemoval(name);
       if (hasLocalNodes) {
         LocalCluster cluster = options.openCluster();
         cluster.deleteNodes(cluster.getConfig().getShardNodes(name));
