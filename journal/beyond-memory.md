@@ -48,3 +48,26 @@ The first prediction kept the last 4,096 reads. At 10,000 a second that is 0.4 s
   The 6% would apply to one PostgreSQL too. A small value costs a copy for most accesses of cached data, and a large one leaves no room for a standby or a sort.
 - **`wal_compression = lz4` by default.** It lowered the WAL from 3.6 to 2.4 KB an operation, at a CPU cost below the noise. A build without LZ4 would not start, so it is in `deploy/cluster.yaml` only.
 - **Less readahead.** The device had 8 MB, but the mean read was 9 KB.
+
+## 100 million orders
+
+2,575 MB, 2 million merchants, 4 shards and 16 cores of another host, whose disk gave `fio` 12,200 reads a second at depth 1, and 81,000 at 16 and 64. Commit 711b6195 only shrinks batches, and ed6f4445 has all changes.
+Half of the runs ended because the script gave the generator only 4 s to connect. What remained is one run of 9 s each:
+
+| ops/s; reads per operation; p50 / p99 of a row in memory, ms | 64 connections | 256 | 8,000 a second |
+|---|---|---|---|
+| 711b6195 | 7,280 and 5,090; 6.6 and 5.9; 3.3 / 49 | 8,870; 6.4; 22 / 139 | 7,480; 6.6; 22 / 213 |
+| ed6f4445 | 8,700; 5.4; 0.7 / 8 | 7,310; 5.6; 1.1 / 16 | 8,030; 5.4; 0.8 / 17 |
+| One PostgreSQL | 10,410; 4.4; 0.2 / 0.6 | 7,890; 5.3; 0.2 / 1.0 | 7,930; 5.0; 0.3 / 1.3 |
+
+The disk's speed varied between runs, so only the reads and the cached latency are clear gains. **The target of one PostgreSQL's rate is missed.**
+One PostgreSQL's own reads rise by 19% with 192 more backends, so the memory of Kiloshard's backends, about 30 on each shard, probably explains most of its excess. That was not isolated. With 64 GB it would be negligible.
+Reading fewer pages than one PostgreSQL needs another layout, such as an index that covers the buyer's page. That would help both systems, and was not measured.
+
+## Adding a shard
+
+From 2 to 3 shards with 30 million orders in 772 MB, at 4,000 operations a second, on the shared disk and 6 cores. The 10 million rows took 1,079 s, and 988 s at ed6f4445. No request failed, and the second run's audit was exact.
+The classes' p99 rose from 10 to 46 ms to 125 to 147, and the slowest request took 4.2 s. What that request waited for is not known.
+
+The first 2 million rows took about 45 s. Then the target's indexes exceeded its memory: each row cost 0.9 page reads, 1.0 page writes and 44 µs, 93% of it in index inserts. The rate was 1,000 to 25,000 rows a second, as the throttle allowed.
+The guess that the checksum scans would matter most was wrong; they and the cutovers took at most a tenth of the time. Building an empty target's secondary indexes after its copy should remove most of the cost. It is not built.
