@@ -79,7 +79,8 @@ final class ProxyConnection implements RpcHandler, PageSource {
       BatchPacer pacer,
       RpcPeer peer) {
     this.pacer = pacer;
-    replyDelays = new ReplyDelays(pacer::needsCoalescing, Environment::getNanos, agent.getMeterRegistry());
+    replyDelays =
+        new ReplyDelays(pacer::needsCoalescing, Environment::getNanos, agent.getMeterRegistry());
     senderCounter = pacer.createSenderCounter();
     this.pages = pages;
     this.sharedPages = sharedPages;

@@ -86,7 +86,8 @@ class DiskReadLaneTest extends AgentFixture {
     batcher.addStatement(
         shard
             .requests()
-            .addRequest(new PendingStatement(shard, this, request, profile, false, reply::complete)));
+            .addRequest(
+                new PendingStatement(shard, this, request, profile, false, reply::complete)));
     return reply;
   }
 }

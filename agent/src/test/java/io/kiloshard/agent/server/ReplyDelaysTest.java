@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class ReplyDelaysTest {
   private long nowNanos;
   private boolean needsCoalescing = true;
-  private final ReplyDelays delays = new ReplyDelays(() -> needsCoalescing, () -> nowNanos, new SimpleMeterRegistry());
+  private final ReplyDelays delays =
+      new ReplyDelays(() -> needsCoalescing, () -> nowNanos, new SimpleMeterRegistry());
 
   @Test
   void delaysOnlyRepeatedlyLateRepliesThatOthersFollow() {
