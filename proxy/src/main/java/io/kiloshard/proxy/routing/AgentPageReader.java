@@ -161,10 +161,15 @@ public final class AgentPageReader {
                 .appendSql(" LIMIT 0")
                 .withEffects(query.effects().withoutFlag(Effects.Flag.SCANS_ROWS)),
             call.parameters());
+    BucketSet probedBuckets =
+        PageProbes.selectBuckets(
+            view.getRouting().assignBuckets(unavailableBuckets),
+            dispatcher.getClient()::isResponsive,
+            Environment.getRandom());
     return Futures.discardValue(
         dispatcher
             .getClient()
-            .runPageProbe(() -> Scatter.run(view, dispatcher, unavailableBuckets, _ -> probe)));
+            .runPageProbe(() -> Scatter.run(view, dispatcher, probedBuckets, _ -> probe)));
   }
 
   /** A rejected attempt returns no further rows, which ends its merge. */
