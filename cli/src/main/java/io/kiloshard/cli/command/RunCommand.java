@@ -14,6 +14,7 @@ import io.kiloshard.core.config.ConfigWatcher;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.ReloadableServer;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.cpu.CompilerPriority;
 import io.kiloshard.core.replication.RestartRequest;
 import io.kiloshard.id.IdServer;
@@ -70,6 +71,9 @@ final class RunCommand implements Callable<Integer> {
     RestoreStaging.checkComplete(Path.of(config.dataDirectory()), config);
     if (node.role() == Role.SHARD) {
       return runPostgres(node);
+    }
+    if (node.role() == Role.CONTROLLER) {
+      Zones.listWarnings(config).forEach(warning -> LOG.warn("{}", warning));
     }
     ReloadableServer server = startServer(config, node.role(), node.name());
     closeOnExit(server);
