@@ -142,6 +142,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [packets-per-operation](packets-per-operation.md) | Wake-ups cost more than sparse connections, so there is no relay |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |
 | [full-size-with-timestamps](full-size-with-timestamps.md) | With 1 billion orders on 512 cores, the slowest VMs set the rate, and became less efficient under their backlog |
+| [scale-at-the-third-release](scale-at-the-third-release.md) | The earlier figures for 64 shards: scaling, growth, faults and IDs |
 | [where-the-time-goes](where-the-time-goes.md) | At full size the machines mostly wait, and reach a tenth of the limit. Under more load, pages on cuts hold all writes |
 
 ## Bugs

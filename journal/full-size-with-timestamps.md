@@ -77,3 +77,48 @@ One host cannot show what they gain, because a packet costs it 6 µs instead of 
 2. whether `rebalance` relieves them;
 3. whether a growth ends, and the cluster recovers from a failover;
 4. the traffic that the first run left out.
+
+Commit 2b05e554, on new VMs of the same sizes. The old code ran first, and only once. No answer was wrong, and every audit passed. From here on, sending includes both processes of the tunnel.
+
+| | Load 100 million orders | 01462cb1, seconds 40 to 70 | 2b05e554, seconds 40 to 80 | **2b05e554, four minutes later** | Add 8 shards at 80,000 ops/s |
+|---|---|---|---|---|---|
+| Operations a second | 2.2 million rows | 68,000 | 136,000 | **188,000** | |
+| Work | | 1.2 million operations | 3.6 million | 3.9 million | 131 buckets |
+| Time, s | 45, and 13 for indexes | 30 | 40 | 40 | Stopped after 151, with 124 moved |
+| Limit, s | 2.4 | 0.6 | 1.8 | 2.0 | 5 |
+| Half, 90% and the last had finished, s | 41, 43, 45 | 19, 23, 30 | 23, 31, 40 | 23, 30, 40 | About 45 and 125; the last did not |
+| Typical request, ms | | 5.4 | 6.2 | 7.0; the echo takes 4.0 | 5.5 |
+| Slowest 1%, ms | | 2,230 | 515 | 490; the echo's take 82 | 220 to 1,800; before, 250 |
+| Database hosts, % of CPU time: computing, sending, on disk, taken by other tenants, waiting | | | 24, 21, 2, 5, 49 | 25, 23, 2, 7, 43 | |
+| Proxy hosts, in the same order | | | 26, 17, 0, 10, 47 | 20, 19, 0, 10, 51 | |
+| Requests in agents that wait for a batch, the page cache, PostgreSQL, a cut | | 2,432; 1,903; 436; 70 | 1,481; 3,676; 575; 49 | 1,183; 1,450; 687; 121 | |
+| The slowest database VM lost, % | | 58 | 63 | 64 | |
+| Why the last were last | | Slower machines | Slower machines | Slower machines: the three generators with the highest p99 lost 54 to 60% | Their sources were the slow VMs, whose moves yield to clients |
+| Rejected, % | | 1.6 | 0.5 | 1.1 | 1,876 requests |
+
+The page cache's count includes replies that are held after their statement has ended. The later closed loop ran while a `rebalance` had moved about 50 of 77 buckets, so warm-up and that relief are not separated.
+
+1. **The same machines served twice the rate.** The slowest VM ran 50 to 80 batches a second instead of hundreds, and served 2,300 to 3,100 statements a second. The changes were not measured apart.
+   An operation still takes 4.3 packets and 1,180 µs of CPU time, 460 of them in the tunnel. At that cost, 512 busy cores would give 430,000 ops/s, so the target needs a third of the packets and wake-ups as well as no slow machine.
+2. **The slowest VM still sets the rate.** It had about 1.3 cores, of which the tunnel took 0.6. `rebalance` chose to relieve it, but moves yield to clients on exactly those machines: 45 of 77 buckets had moved after 100 s.
+   It also planned to empty one shard completely, which was not investigated.
+3. **Pages collapse.** From second 72 of the first closed loop, the rate fell from 175,000 to 30,000. The agent of the busiest listing had a slow refresh, and declined its pages.
+   Each then probed the shards that it named, up to seven times: about 2,700 statements a second on every shard, which is the slowest one's whole capacity. A page now probes at most four shards; that has not run at full size.
+   Pages beyond the cached rows waited up to 28 s for the proxies' 512 permits, while their cursors only got deeper. One huge merchant showed the same from its start, at 40,000 ops/s.
+4. **`marketplace` fell from 9,400 to 1,500 ops/s** in 45 s, with a median page of 6 s. For each operation, 0.16 pages fell back to all shards, more than twice the pages' share of the mix.
+   32 healthier VMs once gave 28,000 with 32eb72d9. The old code did not run here, so a regression is not excluded. Its load took 10 s for the rows of 10 million orders, and 35 s for their indexes.
+5. **The growth no longer stalls**, and moved buckets only to the new shards, apart from the rest of that `rebalance`. A pair copied 8,000 to 29,000 rows a second. ADD COLUMN took 3.9 s, and caused one of two backlogs.
+6. **The cluster recovered from faults**, after 40 s. With standbys and TLS, its cold closed loop reached only 38,000 ops/s, against 53,000 on the first run's VMs; ten primaries left slow machines in those minutes, and three drains timed out.
+   At 50,000 ops/s, a pause stopped its shard's writes for 5.9 s and a partition for 3.8 s, although the elections took 1.0 s. The delay of 50 ms caused no switchover and no pause. The loss came 4 s before the end, and gave no figure.
+   `bench verify` again gave no verdict, because its set-up had not ended when the faults began. The script now waits for it.
+
+Not run: twice the ceiling, 10 minutes at any rate, and a second run of the old code.
+
+### What would help next
+
+| Option | Expected effect |
+|---|---|
+| An overloaded page waits, and never takes a more expensive path | Ends the collapses |
+| The proxies of one host share their connections to an agent | 7.5 times the traffic on each link, so the pure ACKs end and requests coalesce. An [earlier trial](packets-per-operation.md) gained nothing, but had no grouping |
+| A move away from a slow machine gets a share of it | `rebalance` and `shard add` end |
+| Warm page caches and plans on a standby's agent | Shorter backlogs after a failover |

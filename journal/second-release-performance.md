@@ -82,7 +82,7 @@ Ratios are of medians, against one PostgreSQL unless stated.
 | `get_order` latency | Half the best peer's | 0.58 of ShardingSphere's | PostgreSQL alone takes 0.33 of it |
 | 28 statement shapes | 0.6; none under 0.25 | 0.45, or 0.35 without the best; six under 0.25, on a shared host | [Mostly scatters](shapes.md), since the shapes declare no global index |
 | `long-tail` score | 1 | 0.52 | The shards alone use more CPU time than PostgreSQL and its generator. Claims and entries add writes, and [two rounds need smaller batches](multi-round-pacing.md) |
-| Its messages per operation | 1.5 | 1.85 packets on [64 machines](../docs/scale.md#ids-and-variants) | 0.43 of them are between agents, and about 0.26 are claims |
+| Its messages per operation | 1.5 | 1.85 packets on [64 machines](scale-at-the-third-release.md#ids-and-variants) | 0.43 of them are between agents, and about 0.26 are claims |
 | `marketplace` score | 0.7; 10 times the best peer | 0.06; 0.9. In a closed loop 0.40; 8.5 | CPU time limits the closed loop. The slowest class's p99 is already 22 to 34 ms in most trials below 8,000 ops/s: a checkout waits for up to three flushes, beside [the report](report-class.md) |
 | Cold merchant page | 5 disk pages | [1.3](global-index.md), in a separate run | |
 | Page 5,000 | 6,400 rows; 20 times faster than the best peer | About 4,000 rows; 27 times faster than ShardingSphere | |

@@ -1,7 +1,7 @@
 # Where the time goes
 
 The main job at full size, on the code of commit 0d72f64d: 64 shards and 300 proxies on 122 VMs with 830 cores, and 8 more VMs to add.
-[Scale](../docs/scale.md#set-up) has the set-up and the commands. The data is 2 million orders, not 40 billion, and fits in memory. There are no standbys and no TLS.
+[Scale at the third release](scale-at-the-third-release.md) has the set-up. The data is 2 million orders, not 40 billion, and fits in memory. There are no standbys and no TLS.
 **Each figure is one run.** The VMs' speeds differ by up to a factor of two, and their network is a tunnel that uses their own cores. No answer was wrong.
 
 ## The table
