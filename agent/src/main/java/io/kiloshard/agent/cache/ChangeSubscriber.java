@@ -39,7 +39,9 @@ final class ChangeSubscriber {
 
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_FORMAT_COUNT = 16;
-  private static final long WATCH_TIMEOUT_MILLIS = 100;
+
+  /** Outlasts a lease, after which pages wait for the silent publisher's next one instead. */
+  private static final long WATCH_TIMEOUT_MILLIS = 1_000;
 
   /** Lets most of the leases arrive that are requested together. */
   private static final long WITNESS_UPDATE_DELAY_MILLIS = 100;

@@ -45,6 +45,9 @@ final class IndexRead {
   /** The assignments whose entries cannot be used. */
   private final BitSet staleIndexes = new BitSet();
 
+  /** The buckets of the shards that are queried instead of their entries, and have not replied. */
+  private BucketSet awaitedBuckets = BucketSet.EMPTY;
+
   IndexRead(
       PageCache cache,
       PageSource source,
@@ -70,13 +73,18 @@ final class IndexRead {
             isWatched ->
                 isWatched
                     ? cache.pendingWrites.awaitWrites(tableSlot, lookup.partitionHash())
-                    : queries.refusePage(PageRead.DECLINED))
+                    // The bucket makes the proxy ask again, instead of querying all shards.
+                    : queries.refusePage(new ShardReply.PageDeclined(BucketSet.of(getEntryBucket()))))
         .thenCompose(
             overdueBuckets -> {
               staleIndexes.or(
                   queries.findIndexes(overdueBuckets.union(queries.findBlockedBuckets())));
               return readEntries();
             });
+  }
+
+  BucketSet getAwaitedBuckets() {
+    return awaitedBuckets;
   }
 
   List<Integer> listQueriedShardIds() {
@@ -157,25 +165,30 @@ final class IndexRead {
         || index.coverage() == PageQuery.Coverage.CANDIDATES && !entries.isComplete()) {
       return queries.refusePage(PageRead.DECLINED);
     }
-    GroupMerge.ShardReader reader =
-        (shardIndex, limit) ->
-            queries.queryShard(
-                assignments.get(shardIndex),
-                new ShardCall(
-                    plan.limitStatement(request.call().query().statement(), limit),
-                    request.call().parameters()),
-                source::dispatchUnordered);
     // The last entry bounds the rows of the other shards. It may be stale, so it must not be in the
     // page.
     int mergedCount = request.rowCount() + 1;
     return queries
-        .createMerge(reader, /* hasBucketColumn= */ false, mergedCount, mergedCount)
+        .createMerge(this::queryStaleShard, /* hasBucketColumn= */ false, mergedCount, mergedCount)
         .refreshShards(entries, staleIndexes, /* retainsLastRow= */ !entries.isComplete())
         .thenCompose(
             rows ->
                 rows.coversRows(mergedCount)
                     ? completedFuture(rows.copyRows(0, request.rowCount()))
                     : queries.refusePage(PageRead.DECLINED));
+  }
+
+  private CompletableFuture<RowBatch> queryStaleShard(int shardIndex, int limit) {
+    Assignment shard = assignments.get(shardIndex);
+    awaitedBuckets = awaitedBuckets.union(shard.buckets());
+    CompletableFuture<RowBatch> rows =
+        queries.queryShard(
+            shard,
+            new ShardCall(
+                plan.limitStatement(request.call().query().statement(), limit),
+                request.call().parameters()),
+            source::dispatchUnordered);
+    return rows.whenComplete((_, _) -> awaitedBuckets = awaitedBuckets.subtract(shard.buckets()));
   }
 
   /** The rows that an offset skips cannot be replaced. */

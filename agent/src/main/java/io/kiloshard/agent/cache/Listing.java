@@ -220,6 +220,17 @@ final class Listing {
     return stale;
   }
 
+  /** Returns the buckets of the shards with a pending query, or none if all shards have one. */
+  BucketSet findSlowBuckets() {
+    BucketSet slow = BucketSet.EMPTY;
+    for (int index = 0; index < pendingQueries.length; index++) {
+      if (pendingQueries[index] != null) {
+        slow = slow.union(key.group().getAssignments().get(index).buckets());
+      }
+    }
+    return slow.equals(key.group().getBuckets()) ? BucketSet.EMPTY : slow;
+  }
+
   /** Tests whether {@code row} has this listing's partition and columns. */
   boolean acceptsRow(WrittenRow row) {
     return format != null

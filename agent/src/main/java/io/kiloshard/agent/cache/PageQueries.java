@@ -107,6 +107,42 @@ final class PageQueries {
   }
 
   /**
+   * Without sharing, every reader of a busy partition would repeat the query for the same write.
+   */
+  GroupMerge.ShardReader shareQueries(
+      GroupMerge.ShardReader reader, Listing listing, long[] versions) {
+    return (shardIndex, limit) -> {
+      Assignment shard = assignments.get(shardIndex);
+      Listing.PendingQuery pending = listing.pendingQueries[shardIndex];
+      if (pending != null
+          && pending.version() >= versions[shardIndex]
+          && pending.limit() >= limit
+          && canServeReads(shard, request.getCommitCounter(shard.shardId()))) {
+        return pending
+            .rows()
+            .thenApply(
+                rows -> {
+                  recordCommitStart(pending.owner().getCommitStartNanos());
+                  return rows.sliceRows(0, Math.min(limit, rows.rowCount()));
+                })
+            .exceptionallyCompose(_ -> reader.readRows(shardIndex, limit));
+      }
+      var started =
+          new Listing.PendingQuery(
+              versions[shardIndex], limit, reader.readRows(shardIndex, limit), this);
+      listing.pendingQueries[shardIndex] = started;
+      return started
+          .rows()
+          .whenComplete(
+              (_, _) -> {
+                if (started.equals(listing.pendingQueries[shardIndex])) {
+                  listing.pendingQueries[shardIndex] = null;
+                }
+              });
+    };
+  }
+
+  /**
    * Returns the buckets of the shards that cannot serve reads. They count as stale, so that a query
    * reports the reason.
    */

@@ -78,18 +78,23 @@ final class PageRead {
     return queries.queryCount;
   }
 
-  /** Names the shards of a slow refresh, so that the proxy waits for those and queries no other. */
+  /** Names the slow shards, so that the proxy waits for those and queries no other. */
   ShardReply createTimeoutReply() {
+    if (indexRead != null) {
+      return new ShardReply.PageDeclined(indexRead.getAwaitedBuckets());
+    }
     if (awaitsRefillPermit) {
       // The proxy's own queries would cost as much as the refill, and fill nothing.
       return new ShardReply.PageDeclined(
           assignments.get(Math.floorMod(request.queryId(), assignments.size())).buckets());
     }
-    if (awaitedListing == null || !policy.isShared() || needsAllShards(awaitedListing)) {
+    if (awaitedListing == null || !policy.isShared()) {
       return DECLINED;
     }
     return new ShardReply.PageDeclined(
-        findStaleBuckets(awaitedListing, cache.readVersions(awaitedListing)));
+        needsAllShards(awaitedListing)
+            ? awaitedListing.findSlowBuckets()
+            : findStaleBuckets(awaitedListing, cache.readVersions(awaitedListing)));
   }
 
   /** The future never fails. */
@@ -414,7 +419,7 @@ final class PageRead {
     Supplier<CompletableFuture<SortedRows>> read =
         () ->
             merge.apply(
-                shareQueries(
+                queries.shareQueries(
                     queries.createReader(
                         key.prefix().statement(), plan.addBucketFormat(key.parameters())),
                     listing,
@@ -479,41 +484,5 @@ final class PageRead {
     return known.coversRows(end)
         ? completedFuture(known.copyRows(start, request.rowCount()))
         : readFromShards();
-  }
-
-  /**
-   * Without sharing, every reader of a busy partition would repeat the query for the same write.
-   */
-  private GroupMerge.ShardReader shareQueries(
-      GroupMerge.ShardReader reader, Listing listing, long[] versions) {
-    return (shardIndex, limit) -> {
-      Assignment shard = assignments.get(shardIndex);
-      Listing.PendingQuery pending = listing.pendingQueries[shardIndex];
-      if (pending != null
-          && pending.version() >= versions[shardIndex]
-          && pending.limit() >= limit
-          && queries.canServeReads(shard, request.getCommitCounter(shard.shardId()))) {
-        return pending
-            .rows()
-            .thenApply(
-                rows -> {
-                  queries.recordCommitStart(pending.owner().getCommitStartNanos());
-                  return rows.sliceRows(0, Math.min(limit, rows.rowCount()));
-                })
-            .exceptionallyCompose(_ -> reader.readRows(shardIndex, limit));
-      }
-      var started =
-          new Listing.PendingQuery(
-              versions[shardIndex], limit, reader.readRows(shardIndex, limit), queries);
-      listing.pendingQueries[shardIndex] = started;
-      return started
-          .rows()
-          .whenComplete(
-              (_, _) -> {
-                if (started.equals(listing.pendingQueries[shardIndex])) {
-                  listing.pendingQueries[shardIndex] = null;
-                }
-              });
-    };
   }
 }

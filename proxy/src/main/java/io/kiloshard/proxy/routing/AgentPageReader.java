@@ -31,17 +31,6 @@ import java.util.function.Supplier;
  * replies are never combined with those of single shards. See journal/page-cache-isolation.md.
  */
 public final class AgentPageReader {
-  private static final int MAX_ATTEMPT_COUNT = 3;
-
-  /**
-   * A lease that has lapsed under load returns soon, and querying all shards would add to that
-   * load.
-   */
-  private static final int MAX_PROBE_COUNT = 7;
-
-  /** Each lapse of a lease rejects up to two attempts, and an attempt is only one message. */
-  private static final int MAX_SHARED_ATTEMPT_COUNT = 6;
-
   /** After this many attempts that may show commits out of order, the statement starts again. */
   private static final int MAX_UNORDERED_ATTEMPT_COUNT = 3;
 
@@ -53,7 +42,7 @@ public final class AgentPageReader {
   private final PageCall call;
   private final boolean isShared;
   private final int sourceCount;
-  private final boolean spansShards;
+  private final int shardCount;
   private long startNanos;
   private TimeInterval startTime = TimeInterval.UNKNOWN;
 
@@ -72,7 +61,7 @@ public final class AgentPageReader {
     this.dispatcher = dispatcher;
     this.call = call;
     isShared = call.indexLookup() != null || call.lookup() != null && view.sharesPageCache(buckets);
-    spansShards = view.getRouting().assignBuckets(buckets).size() > 1;
+    shardCount = view.getRouting().assignBuckets(buckets).size();
     sourceCount = isShared ? 1 : view.getRouting().assignToAgents(buckets).size();
   }
 
@@ -84,17 +73,18 @@ public final class AgentPageReader {
       PageCall call,
       ScatterGateway.PageMerge merge) {
     return Futures.callSafely(
-        () ->
-            new AgentPageReader(view, dispatcher, buckets, call).runAttempt(buckets, merge, 1, 0));
+        () -> {
+          var reader = new AgentPageReader(view, dispatcher, buckets, call);
+          return reader.runAttempt(
+              buckets,
+              merge,
+              new PageRetryBudget(reader.isShared, reader.shardCount, Environment.getNanos()));
+        });
   }
 
-  /**
-   * {@code attemptNumber} omits the attempts that found a shard unavailable. Otherwise every page
-   * that has waited for a failover would query all shards at its end.
-   */
   private CompletableFuture<Optional<RowBatch>> runAttempt(
-      BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber, int probeCount) {
-    isFirstAttempt = attemptNumber == 1 && probeCount == 0;
+      BucketSet buckets, ScatterGateway.PageMerge merge, PageRetryBudget budget) {
+    isFirstAttempt = budget.isUnused();
     if (isShared) {
       dispatcher.overloadCheck.checkSlowShard(findCachingShard(view.getRouting()));
     } else {
@@ -113,35 +103,34 @@ public final class AgentPageReader {
         .thenCompose(
             rows ->
                 isRejected
-                    ? retryAttempt(buckets, merge, attemptNumber, probeCount)
+                    ? retryAttempt(buckets, merge, budget)
                     : CompletableFuture.completedFuture(Optional.of(rows)));
   }
 
   private CompletableFuture<Optional<RowBatch>> retryAttempt(
-      BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber, int probeCount) {
+      BucketSet buckets, ScatterGateway.PageMerge merge, PageRetryBudget budget) {
     if (isRetryable && unavailableBuckets.isEmpty()) {
       if (isUnordered
-          && (attemptNumber >= MAX_UNORDERED_ATTEMPT_COUNT
+          && (budget.getRejectionCount() + 1 >= MAX_UNORDERED_ATTEMPT_COUNT
               || dispatcher.getValidator().findEarlierOrderCheck() != null)) {
         // Queries of all shards would meet the same commits, so only a cut can help.
         dispatcher.getValidator().hasOrderConflict = true;
         throw new ReadConflictException();
       }
-      if (attemptNumber < (isShared ? MAX_SHARED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)) {
-        return createNextReader(buckets).runAttempt(buckets, merge, attemptNumber + 1, probeCount);
+      if (budget.tryConsumeAttempt(Environment.getNanos())) {
+        return createNextReader(buckets).runAttempt(buckets, merge, budget);
       }
     } else if (isRetryable) {
       // The probes of all waiting pages would overload a new primary.
       Optional<CompletableFuture<Void>> failover =
           dispatcher.rerouting.waitForFailover(unavailableBuckets);
-      if (failover.isPresent() || probeCount < MAX_PROBE_COUNT) {
-        int nextProbeCount = probeCount + (failover.isPresent() ? 0 : 1);
+      if (failover.isPresent() || budget.tryConsumeProbe(Environment.getNanos())) {
         return failover
             .orElseGet(this::probeUnavailableShards)
             .thenCompose(
                 _ ->
                     createNextReader(buckets)
-                        .runAttempt(buckets, merge, attemptNumber, nextProbeCount));
+                        .runAttempt(buckets, merge, budget));
       }
     }
     return CompletableFuture.completedFuture(Optional.empty());
@@ -275,7 +264,7 @@ public final class AgentPageReader {
     boolean isOrdered =
         earlier != null
             ? earlier.precedesStart(page.commitAgeNanos())
-            : !spansShards
+            : shardCount <= 1
                 || ReadScope.precedesStart(
                     page.commitAgeNanos(), Environment.getNanos() - startNanos);
     return isOrdered || !validator.checksOrder || !validator.canRepeatAttempt();
