@@ -55,11 +55,18 @@ record SchemaScope(@Nullable Set<String> names) {
           ChangeKind.CREATE_OBJECT);
 
   /**
-   * An index stands for its table. An empty name stands for a sequence, which any default can use.
+   * An index stands for its table. An empty name stands for a relation that any table's definition
+   * can name: a sequence and, if $2 is true, one that is used as a {@code regclass} constant or as a
+   * row type.
    */
   private static final String RESOLVE_NAMES_SQL =
       """
-      SELECT DISTINCT CASE WHEN c.relkind = 'S' THEN '' ELSE coalesce(t.relname, c.relname) END FROM pg_catalog.pg_class c
+      SELECT DISTINCT CASE WHEN c.relkind = 'S' OR $2::pg_catalog.bool AND EXISTS (
+               SELECT FROM (VALUES (c.tableoid, c.oid), (r.tableoid, r.oid), (r.tableoid, r.typarray)) used(class_oid, oid)
+                 JOIN pg_catalog.pg_depend ON (refclassid, refobjid, refobjsubid) = (class_oid, used.oid, 0)
+                WHERE deptype = 'n' AND classid <> 'pg_catalog.pg_rewrite'::pg_catalog.regclass)
+             THEN '' ELSE coalesce(t.relname, c.relname) END
+        FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_type r ON r.oid = c.reltype
         LEFT JOIN pg_catalog.pg_index ON indexrelid = c.oid LEFT JOIN pg_catalog.pg_class t ON t.oid = indrelid
        WHERE c.relname = ANY ($1::pg_catalog.name[])""";
 
@@ -84,7 +91,7 @@ record SchemaScope(@Nullable Set<String> names) {
             access.executeBookkeeping(
                 catalog.shardIds().getFirst(),
                 RESOLVE_NAMES_SQL,
-                SqlText.formatArray(identifiers.stream())),
+                SqlText.formatArray(identifiers.stream()), Boolean.toString(hasTokens(statement, "rename"))),
             name -> {
               identifiers.add(new String(name, StandardCharsets.UTF_8));
               return CompletableFuture.allOf();
@@ -162,7 +169,8 @@ record SchemaScope(@Nullable Set<String> names) {
   }
 
   private static boolean changesOnePartition(String statement) {
-    return hasTokens(statement, "partition", "of")
+    // A foreign key to the partitioned table adds triggers to all of its partitions.
+    return hasTokens(statement, "partition", "of") && !hasTokens(statement, "references")
         || hasTokens(statement, "attach", "partition")
         || hasTokens(statement, "detach", "partition");
   }

@@ -84,9 +84,9 @@ record IndexQueryPlanner(
             .toList();
     String qualifier = block.getSources().getFirst().getQualifier();
     // The subquery on the table reads no row, but makes PostgreSQL check the privileges and take
-    // the lock.
+    // the lock. It precedes the entries, because the removal of a partition locks them in this order.
     String text =
-        "SELECT %s, kiloshard_bucket FROM (SELECT %s, bucket::pg_catalog.int4 AS kiloshard_bucket FROM %s WHERE NOT is_deleted AND NOT EXISTS (SELECT %s FROM %s WHERE false)) %s WHERE %s"
+        "SELECT %s, kiloshard_bucket FROM (SELECT %s, bucket::pg_catalog.int4 AS kiloshard_bucket FROM (SELECT WHERE NOT EXISTS (SELECT %s FROM %s WHERE false)) table_check, %s WHERE NOT is_deleted) %s WHERE %s"
             .formatted(
                 columns.stream()
                     .map(column -> SqlText.quoteIdentifier(column.name()))
@@ -98,9 +98,9 @@ record IndexQueryPlanner(
                                 + " AS "
                                 + SqlText.quoteIdentifier(name))
                     .collect(joining(", ")),
-                index.index().entries().toSql(),
                 usedNames.stream().map(SqlText::quoteIdentifier).collect(joining(", ")),
                 table.name().toSql(),
+                index.index().entries().toSql(),
                 qualifier,
                 conditions.stream()
                     .map(condition -> '(' + condition.span().getText(sql) + ')')

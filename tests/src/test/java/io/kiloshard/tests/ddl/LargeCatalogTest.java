@@ -40,8 +40,7 @@ class LargeCatalogTest {
 
   @Test
   void partialReadGivesTheCatalogOfACompleteOne() throws SQLException {
-    for (String change :
-        List.of(
+    assertCompleteCatalogs(
             "CREATE TABLE buyers (id bigserial PRIMARY KEY, tenant int) WITH (shard_key = 'tenant')",
             """
             CREATE TABLE orders (buyer bigint REFERENCES buyers ON DELETE CASCADE, day int, merchant int NOT NULL, PRIMARY KEY (buyer, day))
@@ -60,16 +59,38 @@ class LargeCatalogTest {
             "ALTER TABLE orders DETACH PARTITION late",
             "BEGIN; CREATE TABLE brief (id int); SAVEPOINT s; DROP TABLE late; ROLLBACK TO s; DROP TABLE brief; COMMIT",
             "ALTER TABLE orders DETACH PARTITION early",
-            "DROP TABLE items, orders")) {
-      Sql.executeSql(connection, change);
-      List<List<String>> tables = cluster.queryShards(READ_TABLES);
-      // A REVOKE may change anything, and so reads all tables.
-      Sql.executeSql(connection, "REVOKE ALL ON unrelated.table_0 FROM PUBLIC");
-      assertThat(cluster.queryShards(READ_TABLES))
-          .as(change)
-          .isEqualTo(tables)
-          .containsOnly(tables.getFirst());
-    }
+            "DROP TABLE items, orders");
+  }
+
+  @Test
+  void renameReachesTheDefaultsAndChecksThatNameTheRelation() throws SQLException {
+    assertCompleteCatalogs(
+        "CREATE TABLE sources (id int)",
+        "CREATE TABLE labels (id int PRIMARY KEY, label text DEFAULT 'sources'::regclass::text) WITH (reference = true)",
+        "CREATE TABLE codes (id int, code text UNIQUE CHECK (code <> 'labels'::regclass::text)) WITH (shard_key = 'id')",
+        "ALTER TABLE sources RENAME TO origins",
+        "ALTER TABLE labels RENAME TO titles");
+  }
+
+  @Test
+  void renameReachesTheColumnsOfTheRowType() throws SQLException {
+    assertCompleteCatalogs(
+        "CREATE VIEW point_view AS SELECT 1 AS x",
+        "CREATE TABLE shapes (corner point_view)",
+        "ALTER TABLE point_view RENAME TO corner_view",
+        "CREATE TABLE edges (x int)",
+        "ALTER TABLE shapes ADD sides edges[]",
+        "ALTER INDEX edges RENAME TO segments",
+        // Any ALTER TABLE reads all tables while a column has the row type of a table.
+        "DROP TABLE shapes");
+  }
+
+  @Test
+  void foreignKeyOfANewPartitionReachesTheOtherPartitions() throws SQLException {
+    assertCompleteCatalogs(
+        "CREATE TABLE nodes (id int PRIMARY KEY, parent_id int) PARTITION BY RANGE (id)",
+        "CREATE TABLE roots PARTITION OF nodes FOR VALUES FROM (0) TO (9)",
+        "CREATE TABLE leaves PARTITION OF nodes (FOREIGN KEY (parent_id) REFERENCES nodes ON DELETE CASCADE) DEFAULT");
   }
 
   @Test
@@ -110,6 +131,20 @@ class LargeCatalogTest {
                   other,
                   "SELECT table_name FROM kiloshard.tables WHERE table_name IN ('visits', 'replaced')"))
           .containsExactly(List.of("visits"));
+    }
+  }
+
+  /** Asserts that each of {@code changes} stores the tables that a complete read gives. */
+  private void assertCompleteCatalogs(String... changes) throws SQLException {
+    for (String change : changes) {
+      Sql.executeSql(connection, change);
+      List<List<String>> tables = cluster.queryShards(READ_TABLES);
+      // A REVOKE may change anything, and so reads all tables.
+      Sql.executeSql(connection, "REVOKE ALL ON unrelated.table_0 FROM PUBLIC");
+      assertThat(cluster.queryShards(READ_TABLES))
+          .as(change)
+          .isEqualTo(tables)
+          .containsOnly(tables.getFirst());
     }
   }
 }

@@ -188,6 +188,36 @@ class TimePartitionTest {
         "55000", connection, "ALTER TABLE orders DETACH PARTITION february CONCURRENTLY");
   }
 
+  /** The agent waits too briefly for a lock, so the test runs its query on a shard. */
+  @Test
+  void indexQueryLocksTheTableBeforeTheEntriesAsTheDropOfAPartitionDoes() throws Exception {
+    schema.executeOnBoth(CREATE_INDEX);
+    String indexQuery =
+        Sql.queryRows(connection, "EXPLAIN (VERBOSE) " + PAGE.formatted(0, "ASC")).stream()
+            .map(row -> row.getFirst().strip())
+            .filter(line -> line.startsWith("Index Query: "))
+            .map(line -> line.replace("Index Query: ", "").replace("$1", "0"))
+            .findFirst()
+            .orElseThrow();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection reader = cluster.openShardConnection("shard-0");
+        Connection migration = cluster.openShardConnection("shard-0")) {
+      String selectLocks =
+          "SELECT relation::regclass, granted FROM pg_locks WHERE locktype = 'relation' AND pid = "
+              + Sql.queryLong(reader, "SELECT pg_backend_pid()");
+      List<String> tableWait = List.of("monthly.orders", "f");
+      Sql.executeSql(migration, "BEGIN", "LOCK TABLE monthly.orders");
+      Future<?> rows = executor.submit(() -> Sql.queryRows(reader, indexQuery));
+      waitUntil(
+          "the query waits for the table",
+          () -> Sql.queryRows(migration, selectLocks).contains(tableWait));
+
+      assertThat(Sql.queryRows(migration, selectLocks)).containsExactly(tableWait);
+      Sql.executeSql(migration, "ROLLBACK");
+      rows.get();
+    }
+  }
+
   @Test
   void cachedPagesOutlastWritesOfOtherMerchants() throws SQLException {
     schema.executeOnBoth("CREATE INDEX ON orders (merchant, day, id)");
