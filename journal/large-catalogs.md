@@ -16,6 +16,9 @@ statements waited, and encoded it again for each proxy's event loop. The control
 Joins and repairs still store a whole document, which is right over any previous state. So does a catalog below 64 tables. With that limit set to 0, twelve classes of DDL, move, repair and stream tests passed.
 `LargeCatalogTest` compares the catalog after each partial read with that of a complete one.
 
+The same comparison after random DDL found what the first scope missed: the tables that name a renamed relation in a `regclass` constant or as a row type, and the siblings of a new partition with a foreign key to its own table.
+Such a rename now reads all tables, and such a partition all partitions.
+
 ## Measurements
 
 `benchmarks/partitions ddl` with 2 shards. The table has the statement that creates a partition; the other three are within 40% of it, except for the last figure, where they took about 180 ms. The old build ran on an idle host (median of three runs), and the new one once

@@ -20,6 +20,7 @@ Only the last option was built.
 - The outbox can keep records of a dropped partition. Their tombstones fit nowhere, and the store that already handles domain violations now skips them. A default partition for them would have disabled ordered scans.
 - A store can wait for the lock of a partition that is being truncated, and would then revive an entry. It compares the catalog version after it has its locks.
 - A default partition can have outdated entries within a new partition's bounds. They are deleted first.
+- A page first locked the entries and then the table, and a drop does the reverse, so under load a page got `40P01`. Its query now names the table first, with the same plan.
 - A concurrent build can have read rows that are then removed, so such a change fails the build.
 - A dump creates its indexes ON ONLY, and they are invalid until the partitions' indexes are attached. The catalog now lists them, but not as unique.
 
