@@ -11,6 +11,7 @@ import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.catalog.TypeOids;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -23,9 +24,10 @@ import java.util.UUID;
  *
  * @param columnNames those with stored values
  * @param inexactColumns those whose ordinary text does not read back as the same value
+ * @param toastableColumns those whose values can be larger than a page
  */
 record CopyLayout(
-    PlacementPlan plan, UUID attemptId, List<String> columnNames, Set<String> inexactColumns) {
+    PlacementPlan plan, UUID attemptId, List<String> columnNames, Set<String> inexactColumns, List<String> toastableColumns) {
 
   /** In place of a bucket, for a row that every shard gets. */
   static final int ALL_SHARDS = Buckets.COUNT;
@@ -44,7 +46,8 @@ record CopyLayout(
         attemptId,
         listColumns(connection, plan.source(), "attgenerated <> 'v'"),
         Set.copyOf(
-            listColumns(connection, plan.source(), "kiloshard.has_inexact_output(atttypid)")));
+            listColumns(connection, plan.source(), "kiloshard.has_inexact_output(atttypid)")),
+ listColumns(connection, plan.source(), "attgenerated <> 'v' AND typstorage <> 'p'"));
   }
 
   static List<String> listColumns(Connection connection, Table table, String condition)
@@ -69,6 +72,27 @@ record CopyLayout(
               return inexactColumns.contains(name) ? ExactText.formatExactValue(column) : column;
             })
         .collect(joining(", "));
+  }
+
+  /** Returns an expression for the length of the text of a row's large values. */
+  String formatRowBytes() {
+    return toastableColumns.stream()
+        .map(name -> " + coalesce(" + formatValueBytes(name) + ", 0)")
+        .collect(joining("", "0::int8", ""));
+  }
+
+  /** The length of a string is in its header. Other values are printed only if they are toasted. */
+  private String formatValueBytes(String columnName) {
+    String template =
+        switch (plan.source().findColumn(columnName).orElseThrow().typeOid()) {
+          case TypeOids.TEXT, TypeOids.VARCHAR -> "pg_catalog.octet_length(%s)";
+          case TypeOids.BYTEA -> "2::int8 * pg_catalog.octet_length(%s)";
+          default ->
+              """
+              CASE WHEN pg_catalog.pg_column_size(%1$s) > 8192 OR pg_catalog.pg_column_compression(%1$s) IS NOT NULL
+                   THEN pg_catalog.octet_length(pg_catalog.concat(%1$s)) END""";
+        };
+    return template.formatted("t." + SqlText.quoteIdentifier(columnName));
   }
 
   /** Returns the FROM and WHERE clauses for the table's rows in {@code buckets}. */

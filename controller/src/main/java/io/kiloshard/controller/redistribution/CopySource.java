@@ -16,7 +16,9 @@ import io.kiloshard.replication.RunningChecksum;
 import io.kiloshard.replication.SnapshotFollower;
 import io.kiloshard.replication.SourceSnapshot;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,8 @@ final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
   private final Table table;
   private final int tableOid;
   private final ChangedKeys changedKeys;
+  private final String largestRowSql;
+  private boolean hasToastValues;
   private @Nullable PublishedRelation checkedRelation;
   private Connection reader;
   private Connection previousReader;
@@ -57,6 +61,7 @@ final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
     table = layout.plan().source();
     BucketSet buckets = layout.plan().getBuckets(shard.id());
     projections = layout.listProjections(buckets);
+    largestRowSql = "SELECT coalesce(max(%s), 0) %s".formatted(layout.formatRowBytes(), layout.formatSourceRows(buckets));
     reader = openReader(connections);
     previousReader = openReader(connections);
     Connection markerConnection = connections.openSuperuserConnection(shard);
@@ -84,6 +89,7 @@ final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
     tableOid =
         Queries.queryValue(
             reader, Integer.class, "SELECT ?::regclass::oid::int4", table.name().toSql());
+    hasToastValues = queryHasToastValues();
     scan = new PageScan(reader, table.name(), rangeNanos);
     checksum =
         new RunningChecksum(
@@ -131,12 +137,38 @@ final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
     return reader;
   }
 
+  /**
+   * Returns the bytes of text in the largest row that matches {@code conditionSuffix}, or 0 if
+   * every row fits in a page.
+   */
+  long measureLargestRow(String conditionSuffix) throws SQLException {
+    if (!hasToastValues) {
+      return 0;
+    }
+    try (Statement statement = reader.createStatement()) {
+      statement.setEscapeProcessing(false);
+      ResultSet row = statement.executeQuery(largestRowSql + conditionSuffix);
+      row.next();
+      return row.getLong(1);
+    }
+  }
+
+  /** The result holds for every row that the newest snapshot sees. */
+  private boolean queryHasToastValues() throws SQLException {
+    return Queries.queryValue(
+        reader,
+        Boolean.class,
+        "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ?::int4::oid AND pg_relation_size(reltoastrelid) > 0)",
+        tableOid);
+  }
+
   /** Takes a new snapshot, and reports the changes up to it. The old one stays open. */
   void advanceSnapshot() throws SQLException, InterruptedException {
     Connection next = previousReader;
     previousReader = reader;
     reader = next;
     follower.catchUp(reader);
+    hasToastValues = hasToastValues || queryHasToastValues();
   }
 
   void correctChecksum(String condition) throws SQLException {

@@ -9,6 +9,7 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.placement.PlacementCutover;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.ShardInfo;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -84,7 +85,7 @@ final class CopyTarget {
   }
 
   /** Stores rows in the text format of COPY, and returns the time that took. Thread-safe. */
-  long writeRows(Projection projection, byte[] rows) throws SQLException, InterruptedException {
+  long writeRows(Projection projection, List<ByteBuffer> rows) throws SQLException, InterruptedException {
     Writer writer = projection.copy().equals(layout.getRowCopy()) ? rowWriter : claimWriter;
     writer.lock.lockInterruptibly();
     try {
@@ -97,7 +98,9 @@ final class CopyTarget {
               .copyIn(
                   "COPY %s (%s) FROM STDIN"
                       .formatted(projection.copy().toSql(), projection.columns()));
-      copy.writeToCopy(rows, 0, rows.length);
+      for (ByteBuffer row : rows) {
+        copy.writeToCopy(row.array(), row.position(), row.remaining());
+      }
       copy.endCopy();
       return System.nanoTime() - startNanos;
     } finally {

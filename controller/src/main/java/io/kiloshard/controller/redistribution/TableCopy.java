@@ -14,7 +14,7 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.replication.Checksum;
 import io.kiloshard.replication.RowCopier;
 import io.kiloshard.replication.RunningChecksum;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.postgresql.copy.CopyOut;
@@ -39,8 +40,17 @@ import org.postgresql.copy.CopyOut;
 final class TableCopy {
   static final String DATA_CORRUPTED = "XX001";
 
-  /** For all sources together. The buffers take up to three times as much of the heap. */
+  /** For all sources together. Each can exceed its share by one row. */
   private static final int MAX_BUFFERED_BYTES = 32 << 20;
+
+  /** The object headers and references of a buffered row. */
+  private static final int ROW_OVERHEAD_BYTES = 80;
+
+  /**
+   * For one row, and for the sources' largest rows together. The escapes of COPY can double it,
+   * which the controller's heap of 512 MB still holds.
+   */
+  private static final int MAX_ROW_BYTES = 100 << 20;
 
   private final PlacementPlan plan;
   private final CopyLayout layout;
@@ -51,6 +61,7 @@ final class TableCopy {
   private final Set<CopyTarget> targets = checksumsByTarget.keySet();
   private final List<List<CopyTarget>> targetsByBucket = new ArrayList<>();
   private final AtomicLong copiedRowCount = new AtomicLong();
+  private final Semaphore rowMemory = new Semaphore(MAX_ROW_BYTES, /* fair= */ true);
 
   /** From then on, a catch-up corrects no checksum and leaves no snapshot open. */
   private volatile boolean isCompared;
@@ -199,11 +210,29 @@ final class TableCopy {
   /** Returns the number of the table's rows that match {@code conditionSuffix}. */
   private long copyRows(CopySource source, String conditionSuffix, boolean isCharged)
       throws SQLException, InterruptedException {
-    long rowCount = 0;
-    for (Projection projection : source.projections) {
-      rowCount = Math.max(rowCount, copyProjection(source, projection, conditionSuffix, isCharged));
+    long measureStartNanos = System.nanoTime();
+    long rowBytes = source.measureLargestRow(conditionSuffix);
+    if (isCharged) {
+      throttle.chargeStatement(source.shard, System.nanoTime() - measureStartNanos);
     }
-    return rowCount;
+    if (rowBytes > MAX_ROW_BYTES) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a row of table %s has %d bytes as text, and a placement change allows %d"
+                  .formatted(plan.source().name(), rowBytes, MAX_ROW_BYTES))
+          .withHint("Move the largest rows to another table, and insert them again afterwards.");
+    }
+    rowMemory.acquire((int) rowBytes);
+    try {
+      long rowCount = 0;
+      for (Projection projection : source.projections) {
+        rowCount =
+            Math.max(rowCount, copyProjection(source, projection, conditionSuffix, isCharged));
+      }
+      return rowCount;
+    } finally {
+      rowMemory.release((int) rowBytes);
+    }
   }
 
   private long copyProjection(
@@ -212,38 +241,43 @@ final class TableCopy {
     long readStartNanos = System.nanoTime();
     CopyOut rows =
         RowCopier.startCopy(source.getReader(), layout.formatQuery(projection, conditionSuffix));
-    var buffers = new HashMap<CopyTarget, ByteArrayOutputStream>();
+    long rowCount = 0;
+    while (rows.isActive()) {
+      var buffers = new HashMap<CopyTarget, List<ByteBuffer>>();
+      rowCount += bufferRows(rows, buffers);
+      if (isCharged) {
+        throttle.chargeStatement(source.shard, System.nanoTime() - readStartNanos);
+      }
+      runConcurrently(
+          buffers.entrySet(),
+          entry -> {
+            long nanos = entry.getKey().writeRows(projection, entry.getValue());
+            if (isCharged) {
+              throttle.chargeStatement(entry.getKey().shard, nanos);
+            }
+          });
+      buffers.clear();
+      readStartNanos = System.nanoTime();
+    }
+    return rowCount;
+  }
+
+  /** Reads up to one source's share of {@link #MAX_BUFFERED_BYTES}, and returns the row count. */
+  private long bufferRows(CopyOut rows, Map<CopyTarget, List<ByteBuffer>> buffers)
+      throws SQLException {
     long rowCount = 0;
     long bufferedBytes = 0;
     byte[] row;
-    do {
-      row = rows.readFromCopy();
-      if (row != null) {
-        rowCount++;
-        bufferedBytes += routeRow(row, buffers);
-      }
-      if (row == null || bufferedBytes >= MAX_BUFFERED_BYTES / sources.size()) {
-        if (isCharged) {
-          throttle.chargeStatement(source.shard, System.nanoTime() - readStartNanos);
-        }
-        runConcurrently(
-            buffers.entrySet(),
-            entry -> {
-              long nanos = entry.getKey().writeRows(projection, entry.getValue().toByteArray());
-              if (isCharged) {
-                throttle.chargeStatement(entry.getKey().shard, nanos);
-              }
-            });
-        buffers.clear();
-        bufferedBytes = 0;
-        readStartNanos = System.nanoTime();
-      }
-    } while (row != null);
+    while (bufferedBytes < MAX_BUFFERED_BYTES / sources.size()
+        && (row = rows.readFromCopy()) != null) {
+      rowCount++;
+      bufferedBytes += routeRow(row, buffers);
+    }
     return rowCount;
   }
 
   /** Buffers {@code row}, whose first field is its bucket. Returns the number of added bytes. */
-  private long routeRow(byte[] row, Map<CopyTarget, ByteArrayOutputStream> buffers) {
+  private long routeRow(byte[] row, Map<CopyTarget, List<ByteBuffer>> buffers) {
     if (row[0] == '\\') {
       throw new SqlException(
               SqlState.NOT_NULL_VIOLATION,
@@ -257,12 +291,11 @@ final class TableCopy {
       bucket = 10 * bucket + row[offset - 1] - '0';
     }
     List<CopyTarget> owners = targetsByBucket.get(bucket);
+    ByteBuffer fields = ByteBuffer.wrap(row, offset, row.length - offset);
     for (CopyTarget owner : owners) {
-      buffers
-          .computeIfAbsent(owner, _ -> new ByteArrayOutputStream())
-          .write(row, offset, row.length - offset);
+      buffers.computeIfAbsent(owner, _ -> new ArrayList<>()).add(fields);
     }
-    return (long) owners.size() * row.length;
+    return (long) owners.size() * (row.length + ROW_OVERHEAD_BYTES);
   }
 
   boolean isSummed() {

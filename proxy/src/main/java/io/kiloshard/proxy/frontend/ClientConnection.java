@@ -144,6 +144,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   @Override
+  public void flushOutput() {
+    output.flush();
+  }
+
+  @Override
   public int getProcessId() {
     return requireNonNull(cancelKey).processId();
   }

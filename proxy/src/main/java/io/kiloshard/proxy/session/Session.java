@@ -423,6 +423,7 @@ public final class Session implements QueryContext {
   @Override
   public void sendNotice(SqlException notice) {
     client.sendNotice(notice);
+    client.flushOutput();
   }
 
   /** Throws if the running statement has been cancelled or the client has disconnected. */

@@ -18,6 +18,9 @@ public interface SessionClient {
 
   void sendNotice(SqlException notice);
 
+  /** Sends the buffered messages now, instead of at the end of the response. */
+  void flushOutput();
+
   /** Sends {@code reason} as a FATAL error and closes the connection. */
   void terminate(SqlException reason);
 

@@ -2,6 +2,7 @@ package io.kiloshard.sql.ddl;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
@@ -399,6 +400,11 @@ public final class DdlParser {
   }
 
   private static Placement createPlacement(StorageOptions options, boolean replacesExisting) {
+    // The options replace the whole placement, so keep_ids = false would make the table unsharded.
+    if (replacesExisting && options.extracted().keySet().equals(Set.of("keep_ids"))) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "option keep_ids requires option shard_key");
+    }
     return new Placement(
         options.extracted().get("shard_key"),
         options.extracted().get("parent"),

@@ -241,6 +241,73 @@ class PlacementChangeTest {
   }
 
   @Test
+  void keepsTheShardKeyIfTheOptionsNameNoPlacement() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE other (id int) WITH (shard_key = 'id')",
+        "INSERT INTO other VALUES (1)");
+
+    assertSqlState("22023", connection, "ALTER TABLE other SET (keep_ids = false)");
+
+    assertThat(fixture.getOptions("other")).isEqualTo("{shard_key=id}");
+  }
+
+  @Test
+  void copiesALargeRowToEveryShardWithinTheControllersHeap() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE other (id int PRIMARY KEY, body bytea)",
+        "INSERT INTO other VALUES (1, convert_to(repeat('x', 45000000), 'UTF8'))");
+
+    executeSql(
+        migration, "SET statement_timeout = '90s'", "ALTER TABLE other SET (reference = true)");
+
+    assertThat(cluster.queryShards("SELECT length(body) FROM other"))
+        .hasSize(3)
+        .containsOnly(List.of("45000000"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text   | repeat('x', 105000000)
+          text[] | array_fill(repeat('x', 1000000), ARRAY[105])
+          """)
+  void refusesARowThatExceedsTheSizeLimit(String type, String value) throws SQLException {
+    executeSql(
+        connection,
+        "ALTER TABLE items ADD body " + type,
+        "UPDATE items SET body = %s WHERE id = 7".formatted(value));
+
+    assertSqlState("54000", migration, SHARD_SQL);
+
+    assertUnchanged();
+  }
+
+  @Test
+  void sendsTheNoticeOfAWaitWhileTheStatementRuns() throws Exception {
+    CompletableFuture<String> change = fixture.startHeldChange(migration, SHARD_SQL);
+    try (Statement statement = connection.createStatement()) {
+      var resume =
+          CompletableFuture.runAsync(
+              () -> {
+                try {
+                  waitUntil("the notice arrives", () -> statement.getWarnings() != null);
+                } finally {
+                  fixture.resumeCopy();
+                }
+              },
+              Thread::startVirtualThread);
+      statement.execute("ALTER TABLE items ADD note text");
+      resume.get();
+      assertThat(statement.getWarnings().getMessage()).contains("wait for its placement change");
+    }
+    assertThat(change.get()).isEqualTo(SUCCESS);
+  }
+
+  @Test
   void refusesAnApplicationUser() throws SQLException {
     var credentials = new Properties();
     credentials.setProperty("user", "shop");
