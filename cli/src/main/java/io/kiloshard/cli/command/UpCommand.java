@@ -8,6 +8,7 @@ import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.local.RestoreStaging;
 import io.kiloshard.cli.local.UnservedShardException;
 import io.kiloshard.cli.node.HostResources;
+import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -16,6 +17,7 @@ import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.routing.Buckets;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,6 +117,8 @@ final class UpCommand implements Callable<Integer> {
       }
       cluster = cluster.updateConfig(config);
     }
+    Zones.listWarnings(config)
+        .forEach(warning -> options.getProgressOutput().println("warning: " + warning));
     startCluster(cluster);
     if (options.configFile == null
         && config.nodes().stream().anyMatch(node -> node.standbyOf() != null)) {
@@ -207,6 +211,7 @@ final class UpCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "no node in " + cluster.getConfigFile() + " has an address of this host");
     }
+    ShardLauncher.checkPrograms(cluster.getConfig(), nodes);
     List<NodeConfig> stoppedNodes =
         nodes.stream().filter(node -> !cluster.isRunning(node)).toList();
     boolean wasDown = stoppedNodes.size() == nodes.size();

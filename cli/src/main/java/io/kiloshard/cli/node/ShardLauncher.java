@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
@@ -17,7 +18,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -30,23 +34,31 @@ public final class ShardLauncher {
   private static final int WAL_SEGMENT_MEGABYTES = 4;
 
   private final ClusterConfig config;
-  private final PostgresInstallation installation;
 
-  public ShardLauncher(ClusterConfig config) throws IOException {
+  public ShardLauncher(ClusterConfig config) {
     this.config = config;
-    this.installation = PostgresInstallation.findInstallation();
   }
 
   /** Gives each of {@code nodes} that has no database an empty one, copied from a single initdb. */
   public void createMissingDirectories(List<NodeConfig> nodes) throws IOException {
-    List<NodeConfig> missingNodes =
-        nodes.stream()
-            .filter(
-                node -> !Files.exists(config.getNodeDirectory(node.name()).resolve("PG_VERSION")))
-            .toList();
-    if (missingNodes.isEmpty()) {
-      return;
+    Map<Path, List<NodeConfig>> missingNodesByPrograms = new LinkedHashMap<>();
+    for (NodeConfig node : nodes) {
+      if (!PostgresInstallation.isDataDirectory(config.getNodeDirectory(node.name()))) {
+        Path programs = PostgresInstallation.findInstallation(config, node).getBinaryDirectory();
+        missingNodesByPrograms.computeIfAbsent(programs, _ -> new ArrayList<>()).add(node);
+      }
     }
+    boolean isNewCluster = nodes.stream().noneMatch(NodeConfig::added);
+    for (var group : missingNodesByPrograms.entrySet()) {
+      createDirectories(
+          PostgresInstallation.openInstallation(group.getKey()), group.getValue(), isNewCluster);
+    }
+  }
+
+  private void createDirectories(
+      PostgresInstallation installation, List<NodeConfig> missingNodes, boolean isNewCluster)
+      throws IOException {
+    checkVersion(installation.readMajorVersion());
     Path root = Files.createDirectories(Path.of(config.dataDirectory()));
     Path template = Files.createTempDirectory(root, ".template");
     try {
@@ -55,8 +67,6 @@ public final class ShardLauncher {
           SUPERUSER_NAME,
           config.deriveShardPassword(SUPERUSER_NAME),
           WAL_SEGMENT_MEGABYTES);
-      checkVersion(template);
-      boolean isNewCluster = nodes.stream().noneMatch(NodeConfig::added);
       DatabaseLocale locale =
           (isNewCluster
                   ? Optional.ofNullable(config.locale())
@@ -82,6 +92,7 @@ public final class ShardLauncher {
   /** Writes the node's configuration files and returns its postgres command. */
   public ProcessBuilder prepareProcess(NodeConfig node) throws IOException {
     OrphanedBackends.killOrphans(config.getNodeDirectory(node.name()));
+    PostgresInstallation installation = PostgresInstallation.findInstallation(config, node);
     var replica = new ReplicaDirectory(config, installation, node.name());
     replica.runRestartRequest();
     createMissingDirectories(List.of(node));
@@ -98,15 +109,28 @@ public final class ShardLauncher {
     if (config.tls().internal()) {
       // PostgreSQL requires a key file that only its own account can read.
       copyPrivateFile(
-          requireNonNull(config.tls().certificateFile()), directory.resolve("server.crt"));
+          installation,
+          requireNonNull(config.tls().certificateFile()),
+          directory.resolve("server.crt"));
       copyPrivateFile(
-          requireNonNull(config.tls().keyFile()), directory.resolve(Replication.KEY_FILE));
+          installation,
+          requireNonNull(config.tls().keyFile()),
+          directory.resolve(Replication.KEY_FILE));
     }
     return installation.createProcess("postgres", directory);
   }
 
-  private static void checkVersion(Path directory) throws IOException {
-    int majorVersion = Integer.parseInt(Files.readString(directory.resolve("PG_VERSION")).strip());
+  /** Throws unless the programs of each shard node in {@code nodes} can open its data. */
+  public static void checkPrograms(ClusterConfig config, List<NodeConfig> nodes)
+      throws IOException {
+    for (NodeConfig node : nodes) {
+      if (node.role() == Role.SHARD) {
+        var _ = PostgresInstallation.findInstallation(config, node);
+      }
+    }
+  }
+
+  private static void checkVersion(int majorVersion) throws IOException {
     if (majorVersion < PostgresInstallation.MIN_MAJOR_VERSION) {
       throw new IOException(
           "PostgreSQL %d is installed, but %d or newer is required"
@@ -134,7 +158,8 @@ public final class ShardLauncher {
     }
   }
 
-  private void copyPrivateFile(String source, Path target) throws IOException {
+  private static void copyPrivateFile(PostgresInstallation installation, String source, Path target)
+      throws IOException {
     installation.writePrivateFile(target, Files.readString(Path.of(source)));
   }
 }
