@@ -5,13 +5,13 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.placement.PlacementCutover;
 import io.kiloshard.core.placement.PlacementPlan;
 import io.kiloshard.core.postgres.Queries;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.catalog.TypeOids;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -27,7 +27,11 @@ import java.util.UUID;
  * @param toastableColumns those whose values can be larger than a page
  */
 record CopyLayout(
-    PlacementPlan plan, UUID attemptId, List<String> columnNames, Set<String> inexactColumns, List<String> toastableColumns) {
+    PlacementPlan plan,
+    UUID attemptId,
+    List<String> columnNames,
+    Set<String> inexactColumns,
+    List<String> toastableColumns) {
 
   /** In place of a bucket, for a row that every shard gets. */
   static final int ALL_SHARDS = Buckets.COUNT;
@@ -47,7 +51,7 @@ record CopyLayout(
         listColumns(connection, plan.source(), "attgenerated <> 'v'"),
         Set.copyOf(
             listColumns(connection, plan.source(), "kiloshard.has_inexact_output(atttypid)")),
- listColumns(connection, plan.source(), "attgenerated <> 'v' AND typstorage <> 'p'"));
+        listColumns(connection, plan.source(), "attgenerated <> 'v' AND typstorage <> 'p'"));
   }
 
   static List<String> listColumns(Connection connection, Table table, String condition)

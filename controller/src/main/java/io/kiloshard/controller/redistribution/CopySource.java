@@ -61,7 +61,9 @@ final class CopySource implements ChangeSink<ChangeEvent.RowChange> {
     table = layout.plan().source();
     BucketSet buckets = layout.plan().getBuckets(shard.id());
     projections = layout.listProjections(buckets);
-    largestRowSql = "SELECT coalesce(max(%s), 0) %s".formatted(layout.formatRowBytes(), layout.formatSourceRows(buckets));
+    largestRowSql =
+        "SELECT coalesce(max(%s), 0) %s"
+            .formatted(layout.formatRowBytes(), layout.formatSourceRows(buckets));
     reader = openReader(connections);
     previousReader = openReader(connections);
     Connection markerConnection = connections.openSuperuserConnection(shard);

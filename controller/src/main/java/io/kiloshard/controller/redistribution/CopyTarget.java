@@ -85,7 +85,8 @@ final class CopyTarget {
   }
 
   /** Stores rows in the text format of COPY, and returns the time that took. Thread-safe. */
-  long writeRows(Projection projection, List<ByteBuffer> rows) throws SQLException, InterruptedException {
+  long writeRows(Projection projection, List<ByteBuffer> rows)
+      throws SQLException, InterruptedException {
     Writer writer = projection.copy().equals(layout.getRowCopy()) ? rowWriter : claimWriter;
     writer.lock.lockInterruptibly();
     try {
