@@ -100,7 +100,7 @@ final class CopyTarget {
                   "COPY %s (%s) FROM STDIN"
                       .formatted(projection.copy().toSql(), projection.columns()));
       for (ByteBuffer row : rows) {
-        copy.writeToCopy(row.array(), row.position(), row.remaining());
+        copy.writeToCopy(row.array(), row.arrayOffset() + row.position(), row.remaining());
       }
       copy.endCopy();
       return System.nanoTime() - startNanos;
