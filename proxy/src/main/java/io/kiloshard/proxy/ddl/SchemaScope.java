@@ -56,8 +56,8 @@ record SchemaScope(@Nullable Set<String> names) {
 
   /**
    * An index stands for its table. An empty name stands for a relation that any table's definition
-   * can name: a sequence and, if $2 is true, one that is used as a {@code regclass} constant or as a
-   * row type.
+   * can name: a sequence and, if $2 is true, one that is used as a {@code regclass} constant or as
+   * a row type.
    */
   private static final String RESOLVE_NAMES_SQL =
       """
@@ -91,7 +91,8 @@ record SchemaScope(@Nullable Set<String> names) {
             access.executeBookkeeping(
                 catalog.shardIds().getFirst(),
                 RESOLVE_NAMES_SQL,
-                SqlText.formatArray(identifiers.stream()), Boolean.toString(hasTokens(statement, "rename"))),
+                SqlText.formatArray(identifiers.stream()),
+                Boolean.toString(hasTokens(statement, "rename"))),
             name -> {
               identifiers.add(new String(name, StandardCharsets.UTF_8));
               return CompletableFuture.allOf();

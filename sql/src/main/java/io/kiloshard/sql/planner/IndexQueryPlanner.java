@@ -84,7 +84,8 @@ record IndexQueryPlanner(
             .toList();
     String qualifier = block.getSources().getFirst().getQualifier();
     // The subquery on the table reads no row, but makes PostgreSQL check the privileges and take
-    // the lock. It precedes the entries, because the removal of a partition locks them in this order.
+    // the lock. It precedes the entries, because the removal of a partition locks them in this
+    // order.
     String text =
         "SELECT %s, kiloshard_bucket FROM (SELECT %s, bucket::pg_catalog.int4 AS kiloshard_bucket FROM (SELECT WHERE NOT EXISTS (SELECT %s FROM %s WHERE false)) table_check, %s WHERE NOT is_deleted) %s WHERE %s"
             .formatted(

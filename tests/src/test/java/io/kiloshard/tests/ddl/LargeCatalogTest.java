@@ -41,25 +41,25 @@ class LargeCatalogTest {
   @Test
   void partialReadGivesTheCatalogOfACompleteOne() throws SQLException {
     assertCompleteCatalogs(
-            "CREATE TABLE buyers (id bigserial PRIMARY KEY, tenant int) WITH (shard_key = 'tenant')",
-            """
+        "CREATE TABLE buyers (id bigserial PRIMARY KEY, tenant int) WITH (shard_key = 'tenant')",
+        """
             CREATE TABLE orders (buyer bigint REFERENCES buyers ON DELETE CASCADE, day int, merchant int NOT NULL, PRIMARY KEY (buyer, day))
               PARTITION BY RANGE (day) WITH (shard_key = 'buyer', parent = 'buyers')""",
-            "CREATE TABLE early PARTITION OF orders FOR VALUES FROM (0) TO (9)",
-            "CREATE INDEX by_merchant ON orders (merchant, day) WITH (global = true)",
-            "CREATE UNIQUE INDEX by_day ON orders (merchant, day)",
-            "CREATE TABLE items (buyer bigint, day int, FOREIGN KEY (buyer, day) REFERENCES orders) WITH (shard_key = 'buyer', parent = 'buyers')",
-            "CREATE TABLE late PARTITION OF orders FOR VALUES FROM (9) TO (19)",
-            "ALTER TABLE buyers RENAME TO customers",
-            "ALTER TABLE orders RENAME day TO hour",
-            "ALTER INDEX by_merchant RENAME TO by_seller",
-            "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
-            "CREATE TRIGGER skip_row BEFORE INSERT ON late FOR EACH ROW EXECUTE FUNCTION skip_row()",
-            "ALTER TABLE customers ADD note text",
-            "ALTER TABLE orders DETACH PARTITION late",
-            "BEGIN; CREATE TABLE brief (id int); SAVEPOINT s; DROP TABLE late; ROLLBACK TO s; DROP TABLE brief; COMMIT",
-            "ALTER TABLE orders DETACH PARTITION early",
-            "DROP TABLE items, orders");
+        "CREATE TABLE early PARTITION OF orders FOR VALUES FROM (0) TO (9)",
+        "CREATE INDEX by_merchant ON orders (merchant, day) WITH (global = true)",
+        "CREATE UNIQUE INDEX by_day ON orders (merchant, day)",
+        "CREATE TABLE items (buyer bigint, day int, FOREIGN KEY (buyer, day) REFERENCES orders) WITH (shard_key = 'buyer', parent = 'buyers')",
+        "CREATE TABLE late PARTITION OF orders FOR VALUES FROM (9) TO (19)",
+        "ALTER TABLE buyers RENAME TO customers",
+        "ALTER TABLE orders RENAME day TO hour",
+        "ALTER INDEX by_merchant RENAME TO by_seller",
+        "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+        "CREATE TRIGGER skip_row BEFORE INSERT ON late FOR EACH ROW EXECUTE FUNCTION skip_row()",
+        "ALTER TABLE customers ADD note text",
+        "ALTER TABLE orders DETACH PARTITION late",
+        "BEGIN; CREATE TABLE brief (id int); SAVEPOINT s; DROP TABLE late; ROLLBACK TO s; DROP TABLE brief; COMMIT",
+        "ALTER TABLE orders DETACH PARTITION early",
+        "DROP TABLE items, orders");
   }
 
   @Test
