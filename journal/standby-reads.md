@@ -51,6 +51,7 @@ An ID is omitted only if that standby has reported it as finished. Wrong input f
 - Each backend of a session must have the same postmaster start time, so a position or a snapshot never outlives a restart or a rebuild.
 - The standby's last epoch must be this agent's, with this primary's start time. WAL positions of another history would mean nothing.
 - File names contain a random session ID, because no epoch fences a standby, and a paused one can still run an old session's write.
+  Every session therefore leaves files behind: up to 68 on one standby after two minutes with blocked replay and faults. SQL cannot delete a file, so the node's launcher deletes those that are an hour old.
 
 ## Wrong guesses
 

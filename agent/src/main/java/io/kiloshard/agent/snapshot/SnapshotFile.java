@@ -1,6 +1,7 @@
 package io.kiloshard.agent.snapshot;
 
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.replication.Replication;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,7 +97,7 @@ final class SnapshotFile {
 
   /** PostgreSQL's own names have three parts. A file is overwritten when its index is reused. */
   static String formatName(int fileIndex) {
-    return "FFFFFFFF-" + Integer.toHexString(fileIndex).toUpperCase(Locale.ROOT);
+    return Replication.SNAPSHOT_FILE_PREFIX + Integer.toHexString(fileIndex).toUpperCase(Locale.ROOT);
   }
 
   /**

@@ -7,6 +7,8 @@ import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.ShutdownWatchdog;
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.cli.node.StandbySnapshotCleaner;
+import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.controller.ControllerServer;
 import io.kiloshard.controller.ReplicationFallback;
 import io.kiloshard.core.config.ClusterConfig;
@@ -168,11 +170,14 @@ final class RunCommand implements Callable<Integer> {
             process.waitFor();
           }
         });
+    Path directory = options.readConfig().getNodeDirectory(node.name());
+    new PeriodicTask(
+            StandbySnapshotCleaner.INTERVAL, () -> StandbySnapshotCleaner.deleteOldFiles(directory))
+        .startThread("snapshot-cleaner");
     while (true) {
       ClusterConfig config = options.readConfig();
       Process process = new ShardLauncher(config).prepareProcess(node).inheritIO().start();
       current.set(process);
-      Path directory = config.getNodeDirectory(node.name());
       RecoveryWatchdog.watchStartup(process, directory);
       while (!process.waitFor(ShutdownWatchdog.POLL_INTERVAL)) {
         ShutdownWatchdog.finishShutdown(process.pid(), directory);

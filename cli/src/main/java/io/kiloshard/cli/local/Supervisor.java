@@ -1,5 +1,6 @@
 package io.kiloshard.cli.local;
 
+import io.kiloshard.cli.node.StandbySnapshotCleaner;
 import io.kiloshard.cli.node.JavaLauncher;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
@@ -60,6 +61,8 @@ public final class Supervisor {
     new PeriodicTask(LOG_ROTATION_INTERVAL, runDirectory::rotateLogs).startThread("log-rotation");
     new PeriodicTask(ShutdownWatchdog.POLL_INTERVAL, this::finishShutdowns)
         .startThread("shutdown-watchdog");
+    new PeriodicTask(StandbySnapshotCleaner.INTERVAL, this::deleteOldSnapshotFiles)
+        .startThread("snapshot-cleaner");
     if (cluster.getConfig().getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)
         && LoopPinner.isHostSuitable()) {
       new PeriodicTask(AFFINITY_INTERVAL, this::assignShardCpus).startThread("shard-affinity");
@@ -75,6 +78,15 @@ public final class Supervisor {
     }
     // The pid files are gone, so no command could stop the nodes any more.
     ProcessHandle.current().children().forEach(ProcessHandle::destroy);
+  }
+
+  private void deleteOldSnapshotFiles() throws IOException {
+    ClusterConfig config = cluster.getConfig();
+    for (NodeConfig node : cluster.getLocalNodes()) {
+      if (node.role() == Role.SHARD && config.isReplicated(node)) {
+        StandbySnapshotCleaner.deleteOldFiles(config.getNodeDirectory(node.name()));
+      }
+    }
   }
 
   private void finishShutdowns() {

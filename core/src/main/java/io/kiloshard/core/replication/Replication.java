@@ -74,6 +74,9 @@ public final class Replication {
    */
   public static final String READER_APPLICATION_NAME = "kiloshard-agent standby read";
 
+  /** Starts the name of each file that an agent writes in a node's {@code pg_snapshots}. */
+  public static final String SNAPSHOT_FILE_PREFIX = "FFFFFFFF-";
+
   public static final String SLOT_PREFIX = "standby_";
 
   /** Starts the name of the logical slot that feeds a shard's change log, on each of its nodes. */

@@ -18,8 +18,11 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -217,6 +220,27 @@ class StandbyReadTest {
       waitUntil("the query times out", () -> tryExecuteSql(reader, sql).equals("57014"));
     }
     waitUntilReportEnds(findStandbyName());
+  }
+
+  @Test
+  void oldSnapshotFileOfAStandbyIsDeleted() throws IOException {
+    Path directory =
+        cluster.getConfig().getNodeDirectory(findStandbyName()).resolve("pg_snapshots");
+    Path standbyFile;
+    try (var files = Files.newDirectoryStream(directory, "FFFFFFFF-*-*")) {
+      standbyFile = files.iterator().next();
+    }
+    Path recentFile = Files.createFile(directory.resolve("FFFFFFFF-FFFF-1"));
+    // These have the names of a primary's file and of a real export.
+    Path primaryFile = Files.createFile(directory.resolve("FFFFFFFF-FFFF"));
+    Path exportFile = Files.createFile(directory.resolve("0000FFFF-0000FFFF-1"));
+    for (Path file : List.of(primaryFile, exportFile, standbyFile)) {
+      Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofHours(2))));
+    }
+
+    waitUntil("the old file is deleted", () -> Files.notExists(standbyFile));
+
+    assertThat(List.of(recentFile, primaryFile, exportFile)).allMatch(Files::exists);
   }
 
   @Test
