@@ -79,7 +79,9 @@ Lookups by key with `pgbench`, in single runs of 3 s on an overloaded host: 0.9 
 
 - `StandbyReadTest` runs each plan beside transfers with savepoints, and ends a report by a pause, a kill, DDL, a switchover and a failover. It fails if the subtransactions of hidden commits are not searched.
 - With `up --standbys 1 --postgresql kiloshard.read_from=standby`, `bin/verify` checked 280,115 operations under 22 faults and 5 switchovers, and the independent checker 24,132 operations with 13,322 reads on standbys. Neither found a violation.
-- The cluster simulation does not read from standbys, and no test wraps the IDs around on a real standby.
+- Single runs by hand compared about 75,000 shard reads on standbys with the expected totals, beside transactions with up to 200 savepoints, and ended with `amcheck` on every node. They covered failovers, DDL, moves and an upgrade from 32eb72d9 on PostgreSQL 15,
+  and a wraparound of the IDs and an added standby on 18. No answer was wrong. With six reports that blocked replay by a pin or a lock, a failover paused writes for 1.4 and 1.5 s, against 1.4 s without a conflict.
+- The cluster simulation does not read from standbys, and no automated test wraps the IDs around on a real standby.
 
 ## Not built
 
