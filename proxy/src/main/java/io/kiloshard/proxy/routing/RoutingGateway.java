@@ -288,7 +288,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
-    return getClient().runPageFallback(read);
+    return getClient().getPageLimits().runPageFallback(read);
   }
 
   /** A page request to an agent carries neither a transaction nor start times. */

@@ -3,7 +3,6 @@ package io.kiloshard.proxy.transport;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.CatalogDelta;
 import io.kiloshard.core.concurrent.Environment;
-import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
@@ -25,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's access to the agents: finds the agent that serves a shard and sends to it. */
@@ -37,8 +35,6 @@ public final class ShardClient implements ShardTransport {
 
   private static final long SHARD_RESTART_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long AGENT_RESTART_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  private static final long FALLBACK_PERMIT_MILLIS = 500;
 
   private final EventLoop loop;
   private final ClusterView view;
@@ -56,9 +52,7 @@ public final class ShardClient implements ShardTransport {
   private final LockHolderResender resender = new LockHolderResender();
   private final LoadShedder loadShedder;
   private final SlowShardLimit slowShardLimit;
-  private final ReadLimiter pageFallbacks;
-  private final ReadLimiter pageProbes;
-  private final Map<Integer, ReadLimiter> sharedPagesByBucket = new HashMap<>();
+  private final PageLimits pageLimits;
   private boolean isSilenceCheckScheduled;
   private long nextRefreshNanos = Environment.getNanos();
 
@@ -67,8 +61,7 @@ public final class ShardClient implements ShardTransport {
     this.view = view;
     this.security = security;
     slowShardLimit = new SlowShardLimit(view, connections.values());
-    pageFallbacks = new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS);
-    pageProbes = new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS);
+    pageLimits = new PageLimits(loop, view);
     loadShedder =
         new LoadShedder(
             loop,
@@ -147,30 +140,8 @@ public final class ShardClient implements ShardTransport {
         sender);
   }
 
-  public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
-    view.pageFallbackCount.increment();
-    return pageFallbacks.runRead(ReadLimiter.computeLoopLimit(view.proxyLoopCount), read);
-  }
-
-  /** A caching agent that has lost all its leases makes each page probe every shard. */
-  public <T> CompletableFuture<T> runPageProbe(Supplier<CompletableFuture<T>> probe) {
-    return pageProbes.runRead(computePageLimit(), probe);
-  }
-
-  /**
-   * Keeps the queue for a busy listing in the proxies. In its agent, the queue would delay the
-   * renewal of leases, and each lapse makes all queued pages start again.
-   */
-  public <T> CompletableFuture<T> runSharedPage(
-      int cachingBucket, Supplier<CompletableFuture<T>> read) {
-    return sharedPagesByBucket
-        .computeIfAbsent(cachingBucket, _ -> new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS))
-        .runRead(computePageLimit(), read);
-  }
-
-  /** Pages that wait for one slow shard must still keep up with their arrivals. */
-  private int computePageLimit() {
-    return 4 * ReadLimiter.computeLoopLimit(view.proxyLoopCount);
+  public PageLimits getPageLimits() {
+    return pageLimits;
   }
 
   public LoadShedder getLoadShedder() {

@@ -260,7 +260,7 @@ class ShardClientTest {
                   for (int index = 0; index <= 10_000; index++) {
                     int bucket = index / 10_000;
                     pages.add(
-                        client.runSharedPage(
+                        client.getPageLimits().runSharedPage(
                             bucket,
                             () -> {
                               sentCounts[bucket]++;
