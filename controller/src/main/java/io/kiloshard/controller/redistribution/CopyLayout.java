@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.placement.PlacementCutover;
 import io.kiloshard.core.placement.PlacementPlan;
@@ -23,9 +24,14 @@ import java.util.UUID;
  *
  * @param columnNames those with stored values
  * @param inexactColumns those whose ordinary text does not read back as the same value
+ * @param toastableColumns those whose values can be larger than a page
  */
 record CopyLayout(
-    PlacementPlan plan, UUID attemptId, List<String> columnNames, Set<String> inexactColumns) {
+    PlacementPlan plan,
+    UUID attemptId,
+    List<String> columnNames,
+    Set<String> inexactColumns,
+    List<String> toastableColumns) {
 
   /** In place of a bucket, for a row that every shard gets. */
   static final int ALL_SHARDS = Buckets.COUNT;
@@ -44,7 +50,8 @@ record CopyLayout(
         attemptId,
         listColumns(connection, plan.source(), "attgenerated <> 'v'"),
         Set.copyOf(
-            listColumns(connection, plan.source(), "kiloshard.has_inexact_output(atttypid)")));
+            listColumns(connection, plan.source(), "kiloshard.has_inexact_output(atttypid)")),
+        listColumns(connection, plan.source(), "attgenerated <> 'v' AND typstorage <> 'p'"));
   }
 
   static List<String> listColumns(Connection connection, Table table, String condition)
@@ -69,6 +76,27 @@ record CopyLayout(
               return inexactColumns.contains(name) ? ExactText.formatExactValue(column) : column;
             })
         .collect(joining(", "));
+  }
+
+  /** Returns an expression for the length of the text of a row's large values. */
+  String formatRowBytes() {
+    return toastableColumns.stream()
+        .map(name -> " + coalesce(" + formatValueBytes(name) + ", 0)")
+        .collect(joining("", "0::int8", ""));
+  }
+
+  /** The length of a string is in its header. Other values are printed only if they are toasted. */
+  private String formatValueBytes(String columnName) {
+    String template =
+        switch (plan.source().findColumn(columnName).orElseThrow().typeOid()) {
+          case TypeOids.TEXT, TypeOids.VARCHAR -> "pg_catalog.octet_length(%s)";
+          case TypeOids.BYTEA -> "2::int8 * pg_catalog.octet_length(%s)";
+          default ->
+              """
+              CASE WHEN pg_catalog.pg_column_size(%1$s) > 8192 OR pg_catalog.pg_column_compression(%1$s) IS NOT NULL
+                   THEN pg_catalog.octet_length(pg_catalog.concat(%1$s)) END""";
+        };
+    return template.formatted("t." + SqlText.quoteIdentifier(columnName));
   }
 
   /** Returns the FROM and WHERE clauses for the table's rows in {@code buckets}. */
