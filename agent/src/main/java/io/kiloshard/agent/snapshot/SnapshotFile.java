@@ -97,7 +97,8 @@ final class SnapshotFile {
 
   /** PostgreSQL's own names have three parts. A file is overwritten when its index is reused. */
   static String formatName(int fileIndex) {
-    return Replication.SNAPSHOT_FILE_PREFIX + Integer.toHexString(fileIndex).toUpperCase(Locale.ROOT);
+    return Replication.SNAPSHOT_FILE_PREFIX
+        + Integer.toHexString(fileIndex).toUpperCase(Locale.ROOT);
   }
 
   /**

@@ -1,10 +1,10 @@
 package io.kiloshard.cli.local;
 
-import io.kiloshard.cli.node.StandbySnapshotCleaner;
 import io.kiloshard.cli.node.JavaLauncher;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.ShutdownWatchdog;
+import io.kiloshard.cli.node.StandbySnapshotCleaner;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;

@@ -109,7 +109,9 @@ public final class AgentPageReader {
           }
           return merge.mergeRows(sourceCount, this::readRows);
         };
-    return (isShared ? dispatcher.getClient().getPageLimits().runSharedPage(findCachingBucket(), read) : read.get())
+    return (isShared
+            ? dispatcher.getClient().getPageLimits().runSharedPage(findCachingBucket(), read)
+            : read.get())
         .thenCompose(
             rows ->
                 isRejected
@@ -169,7 +171,8 @@ public final class AgentPageReader {
     return Futures.discardValue(
         dispatcher
             .getClient()
-            .getPageLimits().runPageProbe(() -> Scatter.run(view, dispatcher, probedBuckets, _ -> probe)));
+            .getPageLimits()
+            .runPageProbe(() -> Scatter.run(view, dispatcher, probedBuckets, _ -> probe)));
   }
 
   /** A rejected attempt returns no further rows, which ends its merge. */

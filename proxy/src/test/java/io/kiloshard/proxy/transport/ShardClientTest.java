@@ -260,12 +260,14 @@ class ShardClientTest {
                   for (int index = 0; index <= 10_000; index++) {
                     int bucket = index / 10_000;
                     pages.add(
-                        client.getPageLimits().runSharedPage(
-                            bucket,
-                            () -> {
-                              sentCounts[bucket]++;
-                              return replies;
-                            }));
+                        client
+                            .getPageLimits()
+                            .runSharedPage(
+                                bucket,
+                                () -> {
+                                  sentCounts[bucket]++;
+                                  return replies;
+                                }));
                   }
                   int[] counts = sentCounts.clone();
                   replies.complete(null);
