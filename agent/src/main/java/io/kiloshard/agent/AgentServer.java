@@ -160,6 +160,7 @@ public final class AgentServer implements ReloadableServer {
     ActivityReporter.install(context);
     HealthMetrics.install(context);
     AddedUsers.install(context);
+    AddedExtensions.install(context);
     ArchiveService.install(context);
     ChangeLogService.install(context);
 

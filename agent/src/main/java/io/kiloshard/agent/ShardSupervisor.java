@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.schema.ShardExtensions;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -113,6 +114,8 @@ final class ShardSupervisor implements AutoCloseable {
       SchemaMigrator.migrateSchema(connection);
       ShardRoles.synchronizeRoles(connection, agent.getRoleConfig());
       SessionDefaults.storeDefaults(connection, agent.getConfig());
+      // A new shard replays schema changes that use them as soon as it serves.
+      ShardExtensions.installExtensions(connection, shard.name(), agent.getReloadedConfig().extensions());
       FilterCosts.lowerCosts(connection);
       ShardInfo current =
           agent.getRoutingTable().findShard(shard.id()).filter(this::hasSamePrimary).orElse(shard);

@@ -98,7 +98,7 @@ public final class AgentContext {
     return roleConfig;
   }
 
-  /** Returns the configuration with the nodes that the file has now. */
+  /** Returns the configuration with the nodes and extensions that the file has now. */
   public ClusterConfig getReloadedConfig() {
     return reloadedConfig;
   }

@@ -4,6 +4,7 @@ import static io.kiloshard.core.config.ConfigException.checkPresent;
 import static io.kiloshard.core.config.ConfigException.checkValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.kiloshard.core.crypto.Hmac;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.RoutingTable;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDirectory holds one subdirectory for each node on a host
  * @param postgresql parameters for postgresql.conf that override the computed defaults
  * @param locale null to keep the locale of an existing cluster, and to give a new one the default
+ * @param extensions the untrusted extensions that the agents install on every shard
  */
 public record ClusterConfig(
     int version,
@@ -41,6 +43,7 @@ public record ClusterConfig(
     Map<Setting, String> settings,
     Map<String, String> postgresql,
     @Nullable DatabaseLocale locale,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> extensions,
     List<NodeConfig> nodes) {
 
   public static final int FORMAT_VERSION = 1;
@@ -79,6 +82,8 @@ public record ClusterConfig(
     nodes = List.copyOf(nodes);
     settings = settings == null ? Map.of() : Map.copyOf(settings);
     postgresql = postgresql == null ? Map.of() : Map.copyOf(postgresql);
+    extensions = extensions == null ? List.of() : List.copyOf(extensions);
+    ConfigValidator.checkExtensions(extensions);
     settings.forEach(Setting::parseValue);
     ConfigValidator.checkUsers(users);
     ConfigValidator.checkNodes(nodes);
@@ -99,7 +104,7 @@ public record ClusterConfig(
       Map<Setting, String> settings,
       Map<String, String> postgresql,
       List<NodeConfig> nodes) {
-    this(version, secret, dataDirectory, tls, users, settings, postgresql, null, nodes);
+    this(version, secret, dataDirectory, tls, users, settings, postgresql, null, List.of(), nodes);
   }
 
   /** Creates a configuration with default settings for nodes on loopback addresses. */
@@ -118,22 +123,27 @@ public record ClusterConfig(
 
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, settings, postgresql, locale, newNodes);
+        version, secret, dataDirectory, tls, users, settings, postgresql, locale, extensions, newNodes);
   }
 
   public ClusterConfig withUsers(List<UserConfig> newUsers) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, newUsers, settings, postgresql, locale, nodes);
+        version, secret, dataDirectory, tls, newUsers, settings, postgresql, locale, extensions, nodes);
   }
 
   public ClusterConfig withLocale(@Nullable DatabaseLocale newLocale) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, settings, postgresql, newLocale, nodes);
+        version, secret, dataDirectory, tls, users, settings, postgresql, newLocale, extensions, nodes);
+  }
+
+  public ClusterConfig withExtensions(List<String> newExtensions) {
+    return new ClusterConfig(
+        version, secret, dataDirectory, tls, users, settings, postgresql, locale, newExtensions, nodes);
   }
 
   public ClusterConfig withSettings(Map<Setting, String> newSettings) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, newSettings, postgresql, locale, nodes);
+        version, secret, dataDirectory, tls, users, newSettings, postgresql, locale, extensions, nodes);
   }
 
   /** Adds entries to the sections {@code settings} and {@code postgresql}, or replaces them. */
@@ -144,7 +154,7 @@ public record ClusterConfig(
     var newParameters = new HashMap<>(postgresql);
     newParameters.putAll(postgresOverrides);
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, newSettings, newParameters, locale, nodes);
+        version, secret, dataDirectory, tls, users, newSettings, newParameters, locale, extensions, nodes);
   }
 
   public Optional<NodeConfig> findNode(String name) {

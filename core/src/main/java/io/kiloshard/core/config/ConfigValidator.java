@@ -47,6 +47,16 @@ final class ConfigValidator {
     }
   }
 
+  static void checkExtensions(List<String> names) {
+    for (int index = 0; index < names.size(); index++) {
+      checkValue(
+          names.get(index).matches("[a-z0-9_-]{1,63}"),
+          "extensions/" + index,
+          "extension '%s' must be 1 to 63 lower-case letters, digits, hyphens or underscores"
+              .formatted(names.get(index)));
+    }
+  }
+
   static void checkNodes(List<NodeConfig> nodes) {
     Map<String, NodeConfig> nodesByName = new HashMap<>();
     Map<String, String> namesByAddress = new HashMap<>();

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows the users and the nodes in a running node's configuration file. */
+/** Follows the users, the nodes and the extensions in a running node's configuration file. */
 public final class ConfigWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigWatcher.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -36,7 +36,7 @@ public final class ConfigWatcher {
   }
 
   /**
-   * Calls {@code listener} with {@code config} and the file's users and nodes, after each change.
+   * Calls {@code listener} with {@code config} and those sections of the file, after each change.
    */
   public static void startWatching(
       Path file, ClusterConfig config, Consumer<ClusterConfig> listener) {
@@ -58,8 +58,10 @@ public final class ConfigWatcher {
       return;
     }
     List<UserConfig> users = changed.users().stream().map(this::keepAccess).toList();
-    if (!users.equals(config.users()) || !changed.nodes().equals(config.nodes())) {
-      config = config.withUsers(users).withNodes(changed.nodes());
+    ClusterConfig reloaded =
+        config.withUsers(users).withNodes(changed.nodes()).withExtensions(changed.extensions());
+    if (!reloaded.equals(config)) {
+      config = reloaded;
       listener.accept(config);
       LOG.info("Reloaded the users {} from {}", users, file);
     }
