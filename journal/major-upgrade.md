@@ -1,4 +1,4 @@
-# Major upgrades of PostgreSQL, and zones
+# Major upgrades of PostgreSQL, extensions and zones
 
 ## The problem
 
@@ -19,6 +19,19 @@ The command stores no state of its own. Whether the routing table has the shard 
 A directory is erased only if the routing table lacks its shard and a member's catalog agrees, as in `shard remove`.
 
 `MajorUpgradeTest` goes from 15 to 18 under cross-shard transfers, and kills the command twice.
+A manual run from 15 to 17, with standbys, an archive and an inactive replication slot, took 40 s for two shards of 10 MB. The slot then delivered each of the 1,749 rows that were inserted meanwhile once, and the last restore point had them all.
+That run also showed a wrong guess: proxies cached `server_version` for their lifetime, and kept reporting 15. They now read it again when the members change.
+
+## Configured extensions
+
+| Option | Result |
+|---|---|
+| Install as superuser in `public` | A user's objects there could be called by the installation script |
+| Install in `pg_catalog` | The catalog takes that schema's types and functions for built-in ones |
+| An allowlist for the user's CREATE EXTENSION | Atomic, and ordered in the DDL log, but it needs a path by which client SQL gains superuser rights. Not built |
+| **Install in a new schema, check, and move to `public`** | Chosen |
+
+The planner classifies the functions of extensions by name, so an unknown aggregate would return one row for each shard. The check therefore refuses such extensions, PostGIS and pgvector among them.
 
 ## Which zone a failover prefers
 

@@ -81,6 +81,9 @@ class MajorUpgradeTest {
       assertThat(listShardNodeNames(cluster)).isEqualTo(nodeNames);
       assertThat(readBuckets(cluster)).isEqualTo(bucketsByShard);
       assertThat(cluster.getStatus().at("/plan/pinned_buckets").toString()).isEqualTo("[5]");
+      try (Connection connection = cluster.openConnection()) {
+        assertThat(connection.getMetaData().getDatabaseMajorVersion()).isEqualTo(newerVersion);
+      }
       CommandResult downgrade =
           cluster.tryCommand("upgrade-postgresql", "--bin", older.getBinaryDirectory().toString());
       assertThat(downgrade.errorOutput()).contains("which is newer than version");

@@ -75,6 +75,9 @@ public final class SettingResolver {
 
   private record Assignment(String user, String name, String value) {}
 
+  /** {@code shardIds} are the members when {@code values} were read. */
+  private record Defaults(List<Integer> shardIds, SettingValues values) {}
+
   private final Cache<Assignment, String> canonicalValues =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -84,7 +87,7 @@ public final class SettingResolver {
           .build();
   private final Map<String, String> proxyDefaults = new HashMap<>(SessionParameters.PROXY_DEFAULTS);
   private final Map<String, String> configuredDefaults;
-  private final Map<String, SettingValues> defaultsByUser = new ConcurrentHashMap<>();
+  private final Map<String, Defaults> defaultsByUser = new ConcurrentHashMap<>();
 
   public SettingResolver(ClusterConfig config) {
     configuredDefaults = SessionParameters.selectForProxies(config);
@@ -108,23 +111,35 @@ public final class SettingResolver {
         : Stream.concat(REPORTED_NAMES.stream(), Stream.of("search_path")).toList();
   }
 
-  /** Returns the values with which a session of {@code user} starts. */
+  /**
+   * Returns the values with which a session of {@code user} starts. They are read again after a
+   * change of the members, because a major upgrade changes {@code server_version}.
+   */
   public CompletableFuture<SettingValues> loadDefaults(ShardGateway gateway, String user) {
-    SettingValues loaded = defaultsByUser.get(user);
-    if (loaded != null) {
-      return completedFuture(loaded);
+    List<Integer> shardIds = gateway.getCatalog().shardIds();
+    Defaults loaded = defaultsByUser.get(user);
+    if (loaded == null) {
+      return readDefaults(gateway, user, shardIds);
     }
+    return loaded.shardIds().equals(shardIds)
+        ? completedFuture(loaded.values())
+        : readDefaults(gateway, user, shardIds).exceptionally(_ -> loaded.values());
+  }
+
+  private CompletableFuture<SettingValues> readDefaults(
+      ShardGateway gateway, String user, List<Integer> shardIds) {
     return gateway
         .executeOnAnyShard(READ_DEFAULTS)
-        .thenCompose(
+        .thenApply(
             result -> {
               var values = new HashMap<>(proxyDefaults);
               for (byte[][] row : result.rows().decodeRows()) {
                 values.putIfAbsent(new String(row[0], UTF_8), new String(row[1], UTF_8));
               }
               values.put("session_authorization", user);
-              defaultsByUser.put(user, new SettingValues(user, values, Map.of()));
-              return loadDefaults(gateway, user);
+              var defaults = new SettingValues(user, values, Map.of());
+              defaultsByUser.put(user, new Defaults(shardIds, defaults));
+              return defaults;
             });
   }
 
