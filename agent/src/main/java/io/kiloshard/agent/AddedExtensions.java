@@ -32,7 +32,8 @@ final class AddedExtensions {
 
   private void installExtensions() throws SQLException {
     List<String> names = runtime.getAgent().getReloadedConfig().extensions();
-    if (!names.isEmpty() && (!names.equals(attemptedNames) || ++roundCount % ROUNDS_PER_RETRY == 0)) {
+    if (!names.isEmpty()
+        && (!names.equals(attemptedNames) || ++roundCount % ROUNDS_PER_RETRY == 0)) {
       try (Connection connection = runtime.openConnection()) {
         ShardExtensions.installExtensions(connection, runtime.getInfo().name(), names);
       }

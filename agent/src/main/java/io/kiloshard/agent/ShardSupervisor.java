@@ -1,6 +1,5 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.schema.ShardExtensions;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -9,6 +8,7 @@ import io.kiloshard.agent.schema.EpochFence;
 import io.kiloshard.agent.schema.FilterCosts;
 import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.schema.SessionDefaults;
+import io.kiloshard.agent.schema.ShardExtensions;
 import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
@@ -115,7 +115,8 @@ final class ShardSupervisor implements AutoCloseable {
       ShardRoles.synchronizeRoles(connection, agent.getRoleConfig());
       SessionDefaults.storeDefaults(connection, agent.getConfig());
       // A new shard replays schema changes that use them as soon as it serves.
-      ShardExtensions.installExtensions(connection, shard.name(), agent.getReloadedConfig().extensions());
+      ShardExtensions.installExtensions(
+          connection, shard.name(), agent.getReloadedConfig().extensions());
       FilterCosts.lowerCosts(connection);
       ShardInfo current =
           agent.getRoutingTable().findShard(shard.id()).filter(this::hasSamePrimary).orElse(shard);

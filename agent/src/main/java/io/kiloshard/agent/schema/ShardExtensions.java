@@ -61,7 +61,10 @@ public final class ShardExtensions {
       throws SQLException {
     for (String name : names) {
       if (Queries.queryValue(
-          connection, Boolean.class, "SELECT EXISTS (SELECT FROM pg_extension WHERE extname = ?)", name)) {
+          connection,
+          Boolean.class,
+          "SELECT EXISTS (SELECT FROM pg_extension WHERE extname = ?)",
+          name)) {
         continue;
       }
       connection.setAutoCommit(false);
@@ -84,7 +87,8 @@ public final class ShardExtensions {
     Queries.execute(connection, "CREATE SCHEMA " + STAGING_SCHEMA);
     Queries.execute(
         connection,
-        "CREATE EXTENSION %s SCHEMA %s CASCADE".formatted(SqlText.quoteIdentifier(name), STAGING_SCHEMA));
+        "CREATE EXTENSION %s SCHEMA %s CASCADE"
+            .formatted(SqlText.quoteIdentifier(name), STAGING_SCHEMA));
     refuseFirst(Queries.queryColumn(connection, String.class, SELECT_UNSUPPORTED_OBJECTS));
     for (String created :
         Queries.queryColumn(

@@ -123,27 +123,72 @@ public record ClusterConfig(
 
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, settings, postgresql, locale, extensions, newNodes);
+        version,
+        secret,
+        dataDirectory,
+        tls,
+        users,
+        settings,
+        postgresql,
+        locale,
+        extensions,
+        newNodes);
   }
 
   public ClusterConfig withUsers(List<UserConfig> newUsers) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, newUsers, settings, postgresql, locale, extensions, nodes);
+        version,
+        secret,
+        dataDirectory,
+        tls,
+        newUsers,
+        settings,
+        postgresql,
+        locale,
+        extensions,
+        nodes);
   }
 
   public ClusterConfig withLocale(@Nullable DatabaseLocale newLocale) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, settings, postgresql, newLocale, extensions, nodes);
+        version,
+        secret,
+        dataDirectory,
+        tls,
+        users,
+        settings,
+        postgresql,
+        newLocale,
+        extensions,
+        nodes);
   }
 
   public ClusterConfig withExtensions(List<String> newExtensions) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, settings, postgresql, locale, newExtensions, nodes);
+        version,
+        secret,
+        dataDirectory,
+        tls,
+        users,
+        settings,
+        postgresql,
+        locale,
+        newExtensions,
+        nodes);
   }
 
   public ClusterConfig withSettings(Map<Setting, String> newSettings) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, newSettings, postgresql, locale, extensions, nodes);
+        version,
+        secret,
+        dataDirectory,
+        tls,
+        users,
+        newSettings,
+        postgresql,
+        locale,
+        extensions,
+        nodes);
   }
 
   /** Adds entries to the sections {@code settings} and {@code postgresql}, or replaces them. */
@@ -154,7 +199,16 @@ public record ClusterConfig(
     var newParameters = new HashMap<>(postgresql);
     newParameters.putAll(postgresOverrides);
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, newSettings, newParameters, locale, extensions, nodes);
+        version,
+        secret,
+        dataDirectory,
+        tls,
+        users,
+        newSettings,
+        newParameters,
+        locale,
+        extensions,
+        nodes);
   }
 
   public Optional<NodeConfig> findNode(String name) {

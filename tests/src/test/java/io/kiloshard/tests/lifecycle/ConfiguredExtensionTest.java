@@ -55,7 +55,9 @@ class ConfiguredExtensionTest {
 
       assertThat(cluster.queryShards(SELECT_EXTENSIONS)).hasSize(3).containsOnly(EXPECTED_ROW);
       assertThat(queryLong(connection, COUNT_NEAR_SHOPS)).isEqualTo(10);
-      assertThat(queryLong(connection, "SELECT count(*) FROM shops WHERE home = ll_to_earth(latitude, 0)"))
+      assertThat(
+              queryLong(
+                  connection, "SELECT count(*) FROM shops WHERE home = ll_to_earth(latitude, 0)"))
           .isEqualTo(80);
     }
   }
