@@ -60,8 +60,15 @@ Half of the runs ended because the script gave the generator only 4 s to connect
 | ed6f4445 | 8,700; 5.4; 0.7 / 8 | 7,310; 5.6; 1.1 / 16 | 8,030; 5.4; 0.8 / 17 |
 | One PostgreSQL | 10,410; 4.4; 0.2 / 0.6 | 7,890; 5.3; 0.2 / 1.0 | 7,930; 5.0; 0.3 / 1.3 |
 
-The disk's speed varied between runs, so only the reads and the cached latency are clear gains. **The target of one PostgreSQL's rate is missed.**
-One PostgreSQL's own reads rise by 19% with 192 more backends, so the memory of Kiloshard's backends, about 30 on each shard, probably explains most of its excess. That was not isolated. With 64 GB it would be negligible.
+The disk's speed varied between runs, so only the reads and the cached latency are clear gains. Three more alternating runs of 12 s followed, with 64 connections:
+
+| | ops/s | Reads per operation | p99 of a row in memory, ms |
+|---|---|---|---|
+| One PostgreSQL | 9,604; 9,280; 12,006 | 4.42; 4.45; 5.10 | 0.7; 0.9; 0.6 |
+| ed6f4445 | 6,767; 8,471; 9,022 | 5.41; 5.08; 5.36 | 8.1; 7.6; 5.1 |
+
+**The medians' ratio is 0.88, so the target of one PostgreSQL's rate is missed.** The memory of the additional backends was the wrong guess: the group's cached pages were 2,350 MB against 2,400.
+Merchant pages are the next suspect, since a miss descends four indexes and reads 32 rows for 20. Their share of the excess was not measured at this size, and neither was a global index.
 Reading fewer pages than one PostgreSQL needs another layout, such as an index that covers the buyer's page. That would help both systems, and was not measured.
 
 ## Adding a shard
