@@ -51,6 +51,7 @@ An ID is omitted only if that standby has reported it as finished. Wrong input f
 - Each backend of a session must have the same postmaster start time, so a position or a snapshot never outlives a restart or a rebuild.
 - The standby's last epoch must be this agent's, with this primary's start time. WAL positions of another history would mean nothing.
 - File names contain a random session ID, because no epoch fences a standby, and a paused one can still run an old session's write.
+  Every session therefore leaves files behind: up to 68 on one standby after two minutes with blocked replay and faults. SQL cannot delete a file, so the node's launcher deletes those that are an hour old.
 
 ## Wrong guesses
 
@@ -78,7 +79,9 @@ Lookups by key with `pgbench`, in single runs of 3 s on an overloaded host: 0.9 
 
 - `StandbyReadTest` runs each plan beside transfers with savepoints, and ends a report by a pause, a kill, DDL, a switchover and a failover. It fails if the subtransactions of hidden commits are not searched.
 - With `up --standbys 1 --postgresql kiloshard.read_from=standby`, `bin/verify` checked 280,115 operations under 22 faults and 5 switchovers, and the independent checker 24,132 operations with 13,322 reads on standbys. Neither found a violation.
-- The cluster simulation does not read from standbys, and no test wraps the IDs around on a real standby.
+- Single runs by hand compared about 75,000 shard reads on standbys with the expected totals, beside transactions with up to 200 savepoints, and ended with `amcheck` on every node. They covered failovers, DDL, moves and an upgrade from 32eb72d9 on PostgreSQL 15,
+  and a wraparound of the IDs and an added standby on 18. No answer was wrong. With six reports that blocked replay by a pin or a lock, a failover paused writes for 1.4 and 1.5 s, against 1.4 s without a conflict.
+- The cluster simulation does not read from standbys, and no automated test wraps the IDs around on a real standby.
 
 ## Not built
 
