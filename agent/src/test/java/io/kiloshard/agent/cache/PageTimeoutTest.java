@@ -59,6 +59,24 @@ class PageTimeoutTest {
   }
 
   @Example
+  void pageWaitsInTheAgentForALeaseThatHasLapsedBriefly() {
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.delayRepliesFromLastAgent();
+    simulation.advanceTime(600);
+    simulation.runAllEvents();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.advanceTime(700);
+    simulation.runAllEvents();
+    assertThat(simulation.pendingReadCount).isOne();
+
+    simulation.resumeConnections();
+    simulation.runAllEvents();
+
+    assertThat(simulation.refusedReadCount + simulation.pendingReadCount).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
   void firstFillNamesItsSlowShardAndServesTheNextPage() {
     assertThat(readUntilTimeout(shardId -> shardId == SLOW_SHARD_ID))
         .containsExactly(createSlowShardReply());
