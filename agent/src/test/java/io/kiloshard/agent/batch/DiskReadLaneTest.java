@@ -32,6 +32,8 @@ class DiskReadLaneTest extends AgentFixture {
   void readsReleaseTheirSpareBackendsWhileASchemaChangeCommits() throws Exception {
     ShardRuntime runtime = agent.getRuntime();
     ShardResources shard = runtime.getService(ShardExecutor.class).getResources();
+    // Opens the backends, so that the reads do not approach their queue timeout.
+    waitUntil("the pool is idle", () -> countSpareBackends(shard) >= QUEUE_COUNT);
     var commit = new CompletableFuture<ShardReply>();
     List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
     try {
