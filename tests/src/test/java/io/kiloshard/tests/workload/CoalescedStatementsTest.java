@@ -2,9 +2,11 @@ package io.kiloshard.tests.workload;
 
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -12,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -82,41 +85,67 @@ class CoalescedStatementsTest {
 
   @Test
   void statementTimeoutEndsAWriteThatWaitsForALock() throws Exception {
-    try (Connection holder = cluster.openConnection();
-        Connection writer = cluster.openConnection()) {
-      Sql.executeSql(holder, "BEGIN", "SELECT FROM counters WHERE id = 0 FOR UPDATE");
+    try (Connection holder = cluster.openConnection()) {
+      retryOverload(
+          () -> {
+            Sql.executeSql(
+                holder, "ROLLBACK", "BEGIN", "SELECT FROM counters WHERE id = 0 FOR UPDATE");
+            return 0;
+          });
       // The shorter timeouts expire while the proxy holds the statement.
       for (int timeoutMillis = 1; timeoutMillis <= 256; timeoutMillis *= 2) {
-        Sql.executeSql(writer, "SET statement_timeout = " + timeoutMillis);
-        Sql.assertSqlState("57014", writer, "UPDATE counters SET value = 1 WHERE id = 0");
+        try (Connection writer = cluster.openConnection()) {
+          Sql.executeSql(writer, "SET statement_timeout = " + timeoutMillis);
+          String write = "UPDATE counters SET value = 1 WHERE id = 0";
+          assertThatThrownBy(() -> retryOverload(() -> Sql.executeUpdate(writer, write)))
+              .hasFieldOrPropertyWithValue("SQLState", "57014");
+        }
       }
       Sql.executeSql(holder, "COMMIT");
     }
 
     waitUntilRepliesAreDelayed();
-    assertThat(Sql.queryLong(connection, "SELECT value FROM counters WHERE id = 0")).isZero();
+    assertThat(readCounter(connection, 0)).isZero();
   }
 
   @Test
   void heldStatementsFollowABucketMoveAndASchemaChange() throws Exception {
-    long bucket = Sql.queryLong(connection, "SELECT kiloshard.get_bucket(1)");
+    long bucket = retryOverload(() -> Sql.queryLong(connection, "SELECT kiloshard.get_bucket(1)"));
     for (String shardName : List.of("shard-0", "shard-1", "shard-0")) {
       cluster.runCommand("bucket", "move", Long.toString(bucket), "--to", shardName);
     }
-    Sql.executeSql(connection, "ALTER TABLE counters ADD COLUMN note text");
+    retryOverload(() -> Sql.executeUpdate(connection, "ALTER TABLE counters ADD COLUMN note text"));
 
     waitUntilRepliesAreDelayed();
   }
 
-  private long incrementUntilStopped(Connection client, int id) throws SQLException {
+  private long incrementUntilStopped(Connection client, int id) throws Exception {
     try (client) {
-      String read = "SELECT value, pg_sleep(0.03) FROM counters WHERE id = ?";
-      long expectedValue = Sql.queryLong(client, read, id);
+      String increment = "UPDATE counters SET value = value + 1 WHERE id = ?";
+      long expectedValue = readCounter(client, id);
       while (!isStopping.get()) {
-        Sql.executeUpdate(client, "UPDATE counters SET value = value + 1 WHERE id = ?", id);
-        assertThat(Sql.queryLong(client, read, id)).isEqualTo(++expectedValue);
+        retryOverload(() -> Sql.executeUpdate(client, increment, id));
+        assertThat(readCounter(client, id)).isEqualTo(++expectedValue);
       }
       return expectedValue;
+    }
+  }
+
+  private static long readCounter(Connection client, int id) throws Exception {
+    return retryOverload(
+        () -> Sql.queryLong(client, "SELECT value, pg_sleep(0.03) FROM counters WHERE id = ?", id));
+  }
+
+  /** The backlog can make the cluster shed a statement, which then has had no effect. */
+  private static <T> T retryOverload(Callable<T> statement) throws Exception {
+    while (true) {
+      try {
+        return statement.call();
+      } catch (SQLException e) {
+        if (!SqlState.OVERLOADED.equals(e.getSQLState())) {
+          throw e;
+        }
+      }
     }
   }
 
