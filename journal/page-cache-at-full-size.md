@@ -113,6 +113,7 @@ With 300 proxies, each page costs the caching agent two packets: 56,000 a second
 | **Relays forward the pages in groups of 2 ms** | No rule of the cache changes. At 2,500 pages a second for each relay, the caching agent has a fifth of the packets (calculated) |
 
 One host cannot show the gain. A build whose thresholds made most pages use a relay passed `bin/verify` with 4 agents: 469,972 operations and 57 faults, during moves and resizing.
+So did one that also throttled above 20 batches a second and sent half of the listings' queries to their own queue, with standbys: 395,892 operations and 59 faults.
 
 ## What remains
 
@@ -124,3 +125,6 @@ One host cannot show the gain. A build whose thresholds made most pages use a re
 
 `LeaseRevocationTest` failed with the new interleavings. At 01462cb1 it also fails for 6 of 3,000 seeds. It compared pages that the agent had marked as rejected, which every proxy discards.
 Without those, 4,000 seeds pass. The three seeds of `ListingHandoverTest` had stopped failing without their rules, and were searched again.
+
+The skip let a cache pass that rejects every page, so each simulation now ends with a page that must be accepted. Each pinned seed fails without its rule, but such seeds are rare:
+about one in 20,000 for the late pending write. That rule therefore also has a test without a seed.

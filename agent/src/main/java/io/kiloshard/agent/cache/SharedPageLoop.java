@@ -1,6 +1,7 @@
 package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -54,7 +55,7 @@ public final class SharedPageLoop {
     this.shardLoop = shardLoop;
     this.cacheLoop = cacheLoop;
     network = new AgentNetwork(agent, cacheLoop);
-    service = new SharedPageService(cacheLoop, maxCacheBytes, registry, network);
+    service = new SharedPageService(cacheLoop, maxCacheBytes, agent.getConfig().getInt(Setting.SHARED_PAGE_RELAY_RATE), registry, network);
   }
 
   /** Creates the shard loop's publisher, whose revocations use this cache's connections. */

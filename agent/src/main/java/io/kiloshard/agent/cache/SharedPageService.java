@@ -61,13 +61,13 @@ final class SharedPageService {
   private @Nullable Long gapStartNanos;
 
   SharedPageService(
-      EventLoop loop, long maxCacheBytes, MeterRegistry registry, SubscriberNetwork network) {
+      EventLoop loop, long maxCacheBytes, int pagesPerRelaySecond, MeterRegistry registry, SubscriberNetwork network) {
     this.loop = loop;
     this.network = network;
     pages = new PageService(loop, maxCacheBytes, registry, "kiloshard.shared.page");
     subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::handleNewLease);
     relay = new PageRelay(loop, network);
-    rate = new PageRate(loop.ticker().nanoTime());
+    rate = new PageRate(pagesPerRelaySecond, loop.ticker().nanoTime());
     FunctionCounter.builder("kiloshard.shared.page.relayed.pages", relay, PageRelay::getPageCount)
         .register(registry);
     FunctionCounter.builder(

@@ -58,7 +58,7 @@ class LeaseRevocationTest {
         simulation.moves.startRandomMove();
       }
     }
-    SharedPageServiceTest.assertRecovery(simulation);
+    simulation.assertRecovery();
   }
 
   @Property
@@ -76,7 +76,7 @@ class LeaseRevocationTest {
     assertThat(simulation.countPendingWrites()).isZero();
 
     simulation.startRead(0, NO_CURSOR, 20);
-    SharedPageServiceTest.assertRecovery(simulation);
+    simulation.assertRecovery();
   }
 
   @Example

@@ -3,7 +3,12 @@ package io.kiloshard.agent.cache;
 import static io.kiloshard.agent.cache.PageSimulation.NO_CURSOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.PageQuery;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -24,11 +29,36 @@ class ListingHandoverTest {
   @Example
   void newListingLearnsOfACrossShardWriteThatEndsBeforeItsFirstBatch() {
     assertThat(runIsolationSimulation(7390, /* isHandingOver= */ false).violations).isEmpty();
+    assertThat(runIsolationSimulation(38662, /* isHandingOver= */ false).violations).isEmpty();
+  }
+
+  @Example
+  void onlyTheFirstBatchAfterAWatchListsACrossShardWriteThatHasEnded() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1 << 20, 30);
+    ChangePublisher publisher = simulation.publishers.getFirst();
+    ShardPublisher shard = simulation.shardPublishers.getFirst();
+    long partitionHash = PageMessages.hashPartition(0);
+    int tableSlot = Invalidations.getTableSlot(PageSimulation.TABLE);
+    PendingWrites.Entry entry =
+        shard.addPendingWrite(BucketSet.of(0), tableSlot, partitionHash, true);
+    Subscription subscription = publisher.addSubscription(() -> {});
+    publisher.watchPartition(subscription, partitionHash, tableSlot);
+    shard.removePendingWrite(entry);
+
+    var batches = new ArrayList<ChangeBatch>();
+    var poll = new ChangePoll(List.of(), List.of(), 0, 0);
+    publisher.handlePoll(subscription, poll, batches::add);
+    publisher.handlePoll(subscription, poll, batches::add);
+
+    assertThat(batches)
+        .extracting(ChangeBatch::pendingWrites)
+        .containsExactly(List.of(entry.write), List.of());
   }
 
   @Example
   void pageIsRejectedIfItsListingLosesTheWatch() {
     assertThat(runIsolationSimulation(5650, /* isHandingOver= */ false).violations).isEmpty();
+    assertThat(runIsolationSimulation(11776, /* isHandingOver= */ false).violations).isEmpty();
   }
 
   @Property(tries = 300, seed = "1")
@@ -50,7 +80,7 @@ class ListingHandoverTest {
     }
     simulation.isHandingOver = false;
     simulation.cachingIndex = 0;
-    SharedPageServiceTest.assertRecovery(simulation);
+    simulation.assertRecovery();
   }
 
   @Example
@@ -70,7 +100,7 @@ class ListingHandoverTest {
 
     assertThat(simulation.countPendingWrites()).isZero();
     simulation.isHandingOver = false;
-    SharedPageServiceTest.assertRecovery(simulation);
+    simulation.assertRecovery();
   }
 
   @Example

@@ -45,7 +45,7 @@ class SharedPageServiceTest {
       // Each message is one more event than in a single agent.
       simulation.runEvent();
     }
-    assertRecovery(simulation);
+    simulation.assertRecovery();
   }
 
   @Property(tries = 1_000, seed = "1")
@@ -79,23 +79,7 @@ class SharedPageServiceTest {
       simulation.runEvent();
       simulation.runEvent();
     }
-    assertRecovery(simulation);
-  }
-
-  static void assertRecovery(SharedPageSimulation simulation) {
-    simulation.resumeConnections();
-    simulation.closePartitionedConnections();
-    simulation.runAllEvents();
-    for (int second = 0; second < 3; second++) {
-      simulation.advanceTime(1_000);
-      simulation.countQueriesOfRead(0, NO_CURSOR);
-    }
-    int refusedReadCount = simulation.refusedReadCount;
-    simulation.countQueriesOfRead(0, NO_CURSOR);
-    assertThat(simulation.violations).isEmpty();
-    assertThat(simulation.refusedReadCount).isEqualTo(refusedReadCount);
-    assertThat(simulation.pendingReadCount).isZero();
-    assertThat(simulation.countPendingWrites()).isZero();
+    simulation.assertRecovery();
   }
 
   @Example
@@ -183,7 +167,7 @@ class SharedPageServiceTest {
     simulation.runAllEvents();
     simulation.countQueriesOfRead(0, NO_CURSOR);
 
-    assertRecovery(simulation);
+    simulation.assertRecovery();
   }
 
   @Example
@@ -364,7 +348,7 @@ class SharedPageServiceTest {
 
     simulation.resumeConnections();
     simulation.runAllEvents();
-    assertRecovery(simulation);
+    simulation.assertRecovery();
   }
 
   @Example

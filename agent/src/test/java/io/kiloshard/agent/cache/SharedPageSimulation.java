@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.ChangeBatch;
@@ -39,6 +40,8 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
     WITNESS_ACCEPTS_BEFORE_EXPIRY,
     ONE_WITNESS_SUFFICES
   }
+
+  private static final int PAGES_PER_RELAY_SECOND = 2_500;
 
   private final List<SharedPageService> services;
   private final List<FakeConnection> connections = new ArrayList<>();
@@ -83,9 +86,29 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
         Stream.generate(
                 () ->
                     new SharedPageService(
-                        channel.eventLoop(), maxCacheBytes, new SimpleMeterRegistry(), this))
+                        channel.eventLoop(), maxCacheBytes, PAGES_PER_RELAY_SECOND, new SimpleMeterRegistry(), this))
             .limit(subscriberCount)
             .toList();
+  }
+
+  void assertRecovery() {
+    resumeConnections();
+    closePartitionedConnections();
+    runAllEvents();
+    for (int second = 0; second < 3; second++) {
+      advanceTime(1_000);
+      countQueriesOfRead(0, NO_CURSOR);
+    }
+    // A page at the very time of a lapsed lease's renewal has a cross-shard age of 0.
+    advanceTime(1);
+    int initialRefusedCount = refusedReadCount;
+    int initialRejectedCount = rejectedPageCount;
+    countQueriesOfRead(0, NO_CURSOR);
+    assertThat(violations).isEmpty();
+    assertThat(refusedReadCount).isEqualTo(initialRefusedCount);
+    assertThat(rejectedPageCount).isEqualTo(initialRejectedCount);
+    assertThat(pendingReadCount).isZero();
+    assertThat(countPendingWrites()).isZero();
   }
 
   /** Injects or ends a network fault in about one step of 35, and runs an event in the others. */

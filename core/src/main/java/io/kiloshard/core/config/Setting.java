@@ -43,6 +43,11 @@ public enum Setting {
 
   /** The number of agents from which one of them caches each listing for all shards. */
   SHARED_PAGE_CACHE_MIN_AGENTS(8, 1, Integer.MAX_VALUE),
+  /**
+   * A caching agent asks for one relay for each this many pages a second. At the default a relay's
+   * group has five pages. With fewer, it saves too few packets.
+   */
+  SHARED_PAGE_RELAY_RATE(2_500, 1, Integer.MAX_VALUE),
   /** The time between two removals of the global indexes' tombstones. */
   INDEX_SWEEP_INTERVAL_MILLIS(30_000, 100, Integer.MAX_VALUE),
 
