@@ -55,7 +55,13 @@ public final class SharedPageLoop {
     this.shardLoop = shardLoop;
     this.cacheLoop = cacheLoop;
     network = new AgentNetwork(agent, cacheLoop);
-    service = new SharedPageService(cacheLoop, maxCacheBytes, agent.getConfig().getInt(Setting.SHARED_PAGE_RELAY_RATE), registry, network);
+    service =
+        new SharedPageService(
+            cacheLoop,
+            maxCacheBytes,
+            agent.getConfig().getInt(Setting.SHARED_PAGE_RELAY_RATE),
+            registry,
+            network);
   }
 
   /** Creates the shard loop's publisher, whose revocations use this cache's connections. */

@@ -61,7 +61,11 @@ final class SharedPageService {
   private @Nullable Long gapStartNanos;
 
   SharedPageService(
-      EventLoop loop, long maxCacheBytes, int pagesPerRelaySecond, MeterRegistry registry, SubscriberNetwork network) {
+      EventLoop loop,
+      long maxCacheBytes,
+      int pagesPerRelaySecond,
+      MeterRegistry registry,
+      SubscriberNetwork network) {
     this.loop = loop;
     this.network = network;
     pages = new PageService(loop, maxCacheBytes, registry, "kiloshard.shared.page");

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.ChangeBatch;
@@ -86,7 +87,11 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
         Stream.generate(
                 () ->
                     new SharedPageService(
-                        channel.eventLoop(), maxCacheBytes, PAGES_PER_RELAY_SECOND, new SimpleMeterRegistry(), this))
+                        channel.eventLoop(),
+                        maxCacheBytes,
+                        PAGES_PER_RELAY_SECOND,
+                        new SimpleMeterRegistry(),
+                        this))
             .limit(subscriberCount)
             .toList();
   }
