@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedPageService {
   /** Covers a slow agent, whose shard would otherwise get a query for every page. */
-  private static final long LEASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long LEASE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A shard without a lease for this long is down, and reads no longer wait for it. */
   private static final long MAX_LAPSE_NANOS = TimeUnit.SECONDS.toNanos(3);
