@@ -50,8 +50,10 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
      UNION ALL
     SELECT tableoid, oid, NULL FROM pg_type WHERE oid >= 16384 AND typnotnull
      UNION ALL
-    SELECT 'pg_index'::regclass, format('%I.%I', table_schema, index_name)::regclass, NULL
-      FROM kiloshard.tables, unnest(global_unique_keys) index_name
+    -- A repair replays lost schema changes before it replaces the catalog, whose names can be outdated.
+    SELECT 'pg_index'::regclass, indexrelid, NULL
+      FROM kiloshard.tables, unnest(global_unique_keys) index_name, pg_index
+     WHERE indexrelid = to_regclass(format('%I.%I', table_schema, index_name)) AND indisunique
         ON CONFLICT DO NOTHING
     RETURNING *)
   SELECT count(kiloshard.replace_check(
