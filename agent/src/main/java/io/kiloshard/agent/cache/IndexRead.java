@@ -74,7 +74,8 @@ final class IndexRead {
                 isWatched
                     ? cache.pendingWrites.awaitWrites(tableSlot, lookup.partitionHash())
                     // The bucket makes the proxy ask again, instead of querying all shards.
-                    : queries.refusePage(new ShardReply.PageDeclined(BucketSet.of(getEntryBucket()))))
+                    : queries.refusePage(
+                        new ShardReply.PageDeclined(BucketSet.of(getEntryBucket()))))
         .thenCompose(
             overdueBuckets -> {
               staleIndexes.or(

@@ -129,10 +129,7 @@ public final class AgentPageReader {
       if (failover.isPresent() || budget.tryConsumeProbe(Environment.getNanos())) {
         return failover
             .orElseGet(this::probeUnavailableShards)
-            .thenCompose(
-                _ ->
-                    createNextReader(buckets)
-                        .runAttempt(buckets, merge, budget));
+            .thenCompose(_ -> createNextReader(buckets).runAttempt(buckets, merge, budget));
       }
     }
     return CompletableFuture.completedFuture(Optional.empty());
