@@ -1,9 +1,9 @@
 package io.kiloshard.controller.replication;
 
-import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
+import io.kiloshard.core.zone.Zones;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,11 +2,11 @@ package io.kiloshard.controller.replication;
 
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
-import io.kiloshard.core.config.Zones;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.zone.Zones;
 import io.kiloshard.metadata.Versioned;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package io.kiloshard.controller.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
-import io.kiloshard.core.config.Zones;
+import io.kiloshard.core.zone.Zones;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;

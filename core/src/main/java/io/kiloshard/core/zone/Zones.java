@@ -1,6 +1,9 @@
-package io.kiloshard.core.config;
+package io.kiloshard.core.zone;
 
 import io.kiloshard.core.clock.ClusterClock;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,13 @@
-package io.kiloshard.core.config;
+package io.kiloshard.core.zone;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kiloshard.core.config.AccessLevel;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.UserConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
