@@ -108,3 +108,31 @@ Two costs lie outside the old ranges in every run, and their causes were not inv
 
 - The slowest class of the standard mix has a higher p99, and its p50 rose from 19 to 22 ms to 28 to 29 ms.
 - In `hot-stock`, the agent uses 196 to 230 µs for each operation, against 176 to 194.
+
+## 1c522974 against 01462cb1
+
+The two commits alternated three times, with the command and the host of [performance](../docs/performance.md#method). Operations per second; no run reported an error or a wrong answer.
+
+| Workload | 01462cb1 | 1c522974 | Ratio of medians | PostgreSQL beside 01462cb1 | PostgreSQL beside 1c522974 |
+|---|---|---|--:|---|---|
+| Standard | 49,462; 69,695; 73,440 | 77,049; 71,212; 69,974 | 1.02 | 62,320; 97,699; 86,768 | 96,480; 99,130; 89,415 |
+| `small-pool` | 20,892; 31,791; 34,176 | 37,799; 33,224; 32,231 | 1.05 | 61,522; 92,824; 87,700 | 92,419; 92,915; 86,393 |
+| `checkout` | 15,661; 20,878; 25,649 | 24,166; 27,158; 21,197 | 1.16 | 69,216; 67,498; 60,955 | 68,164; 69,775; 62,248 |
+| `hot-stock` | 8,190; 13,395; 15,755 | 14,972; 18,106; 14,464 | 1.12 | 64,559; 61,040; 54,070 | 58,745; 62,179; 62,225 |
+
+The virtual CPUs waited 148 s for the physical host in the first run of 01462cb1, against under 2 s in each other run. That lowers its medians, and raises the ratios.
+**No rate changed beyond the noise:** each median of 1c522974 lies between the other two runs of 01462cb1.
+
+The standard mix's ratio to PostgreSQL is 0.74, against 0.90 in the series above, because PostgreSQL's median rose from 79,849 to 96,480. Kiloshard's was 71,624 there and is 71,212 here.
+
+| 01462cb1 → 1c522974 | Ratio to PostgreSQL | p99 of the slowest class in each run, ms | Shards, median CPU µs | Agent | Proxies |
+|---|---|---|---|---|---|
+| Standard | 0.80 → 0.74 | 193; 51; 48 → 47; 59; 59 | 82 → 81 | 41 → 41 | 43 → 41 |
+| `small-pool` | 0.36 → 0.36 | 29; 17; 18 → 14; 15; 16 | 216 → 193 | 92 → 93 | 62 → 57 |
+| `checkout` | 0.31 → 0.35 | 642; 1,486; 800 → 2,096; 2,105; 728 | 364 → 327 | 142 → 120 | 100 → 82 |
+| `hot-stock` | 0.22 → 0.24 | 40; 23; 21 → 22; 16; 21 | 423 → 384 | 223 → 196 | 142 → 128 |
+
+The p99 of `small-pool` is lower in every run. Two median p99s rose, and their causes were not investigated:
+
+- The standard mix, from 51 to 59 ms. 8a2ded4e had 52 to 59 ms in the series above.
+- `checkout`, from 800 to 2,096 ms. 8a2ded4e had 304 to 4,260 ms, so three runs cannot establish a regression.
