@@ -131,7 +131,8 @@ public final class PageCache {
    */
   Listing regroupListing(Listing old, PageCall.Lookup lookup, ShardGroup group) {
     Listing.Snapshot snapshot = old.getSnapshot();
-    applyInvalidations(old);
+    BucketSet oldBuckets = old.key.group().getBuckets();
+    BucketSet currentBuckets = oldBuckets.subtract(old.findStaleBuckets(readVersions(old)));
     requireNonNull(listingsByPartition.get(lookup.partitionHash())).remove(old);
     evictListing(old);
     Listing listing = addListing(lookup, old.key.withGroup(group));
@@ -140,17 +141,6 @@ public final class PageCache {
     if (snapshot == null) {
       return listing;
     }
-    listing.setSnapshot(regroupSnapshot(snapshot, old, listing));
-    old.segments.forEach(segment -> listing.segments.add(regroupSnapshot(segment, old, listing)));
-    updateSize(listing);
-    return listing;
-  }
-
-  private static Listing.Snapshot regroupSnapshot(
-      Listing.Snapshot snapshot, Listing old, Listing listing) {
-    ShardGroup group = listing.key.group();
-    BucketSet oldBuckets = old.key.group().getBuckets();
-    BucketSet currentBuckets = oldBuckets.subtract(old.findStaleBuckets(snapshot, old.writeTimes));
     // A version of 0 precedes the listing's creation, so its shard is stale.
     long[] versions = new long[listing.writeTimes.length];
     for (int index = 0; index < versions.length; index++) {
@@ -159,12 +149,15 @@ public final class PageCache {
       }
     }
     BucketSet removedBuckets = oldBuckets.subtract(group.getBuckets());
-    return new Listing.Snapshot(
-        removedBuckets.isEmpty()
-            ? snapshot.rows()
-            : snapshot.rows().withoutBuckets(removedBuckets, /* retainsLastRow= */ false),
-        versions,
-        snapshot.commitStartNanos());
+    listing.setSnapshot(
+        new Listing.Snapshot(
+            removedBuckets.isEmpty()
+                ? snapshot.rows()
+                : snapshot.rows().withoutBuckets(removedBuckets, /* retainsLastRow= */ false),
+            versions,
+            snapshot.commitStartNanos()));
+    updateSize(listing);
+    return listing;
   }
 
   Listing createListing(PageCall.Lookup lookup, Listing.Key key) {

@@ -62,7 +62,6 @@ final class PageRead {
   boolean isAnswered;
 
   private @Nullable IndexRead indexRead;
-  private @Nullable DeepPage deepPage;
 
   PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
     this.cache = cache;
@@ -83,9 +82,6 @@ final class PageRead {
   ShardReply createTimeoutReply() {
     if (indexRead != null) {
       return new ShardReply.PageDeclined(indexRead.getAwaitedBuckets());
-    }
-    if (deepPage != null) {
-      return new ShardReply.PageDeclined(deepPage.getStaleBuckets());
     }
     if (awaitsRefillPermit) {
       // The proxy's own queries would cost as much as the refill, and fill nothing.
@@ -239,8 +235,18 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readFromShards() {
-    return (policy.isShared() ? readDeepPage() : queries.createPageMerge().readAllShards())
+    return (policy.isShared() ? readDeepPage() : queryAllShards())
         .thenApply(rows -> rows.copyRows(0, request.rowCount()));
+  }
+
+  private CompletableFuture<SortedRows> queryAllShards() {
+    return queries
+        .createMerge(
+            queries.createReader(request.call().query().statement(), request.call().parameters()),
+            /* hasBucketColumn= */ false,
+            request.rowCount(),
+            request.rowCount())
+        .readAllShards();
   }
 
   /** Leaves the page to a global index or the proxy unless a {@link DeepPage} can validate it. */
@@ -248,12 +254,12 @@ final class PageRead {
     DeepPage page =
         request.call().indexLookup() != null
             ? null
-            : DeepPage.tryObserve(cache, source, plan, request, queries);
+            : DeepPage.tryObserve(cache, source, plan, request);
     if (page == null) {
       return queries.refusePage(DECLINED);
     }
-    deepPage = page;
-    return page.readRows(queries)
+    awaitedListing = null;
+    return queryAllShards()
         .thenCompose(
             rows ->
                 page.validatePage(rows)
