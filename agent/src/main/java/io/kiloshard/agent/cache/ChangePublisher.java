@@ -105,18 +105,15 @@ public final class ChangePublisher {
   void removePendingWrite(PendingWrites.Entry entry) {
     if (pendingWrites.remove(entry) != null) {
       entry.remove();
-      publishPendingWrite(entry);
+      publishPendingWrite(entry.write);
     }
   }
 
-  /** Completes once the subscribers that watch {@code entry} know whether it is pending. */
-  CompletableFuture<Void> publishPendingWrite(PendingWrites.Entry entry) {
+  /** Completes once the subscribers that watch {@code write} know whether it is pending. */
+  CompletableFuture<Void> publishPendingWrite(ChangeBatch.PendingWrite write) {
     CompletableFuture<Void> delivery = Deliveries.DELIVERED;
     for (Subscription subscription : subscriptions) {
-      if (isWatched(entry.write, subscription)) {
-        if (entry.isPending()) {
-          subscription.addLateWrite(entry.write);
-        }
+      if (isWatched(write, subscription)) {
         delivery = Deliveries.combine(delivery, subscription.requestBatch());
       }
     }

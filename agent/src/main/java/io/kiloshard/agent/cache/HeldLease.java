@@ -12,7 +12,6 @@ import java.util.Map;
  */
 final class HeldLease {
   final PublisherConnection connection;
-  final PublisherHistory history;
 
   /** For each earlier epoch, the highest commit counter that the shard has admitted. */
   private final Map<Long, Long> admittedCounters = new HashMap<>();
@@ -33,12 +32,7 @@ final class HeldLease {
   /** Whether it may be revoked, or belongs to an earlier term. The next batch replaces it. */
   boolean isSuspended;
 
-  HeldLease(
-      PublisherConnection connection,
-      PublisherHistory history,
-      ChangeBatch.Lease grant,
-      long nowNanos) {
-    this.history = history;
+  HeldLease(PublisherConnection connection, ChangeBatch.Lease grant, long nowNanos) {
     this.connection = connection;
     this.grant = grant;
     expiryNanos = nowNanos;

@@ -206,9 +206,6 @@ public final class IndexBacklog {
 
   private CompletableFuture<Void> addShardLag(long endRound) {
     if (shardLagRound == 0) {
-      publisher
-          .getSubscriptions()
-          .forEach(subscription -> subscription.queueChange(new ChangeBatch.ShardLag()));
       shardLagDelivery = publisher.replaceLeases();
     }
     shardLagRound = Math.max(shardLagRound, endRound);

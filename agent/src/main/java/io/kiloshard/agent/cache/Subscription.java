@@ -108,12 +108,12 @@ final class Subscription {
   }
 
   /**
-   * Makes the next batch list {@code write}, even if it has ended by then. Its commit does not wait
-   * for that batch if it was pending before the subscriber's watch, or the leases are interrupted.
+   * Makes the next batch list {@code write}, even if it has ended by then. It was pending before
+   * the subscriber's watch, so its commit does not wait for that batch.
    */
   void addLateWrite(ChangeBatch.PendingWrite write) {
-    if (write.spansShards() && !isClosed && lateWrites.add(write)) {
-      chargeBytes(CHANGE_OVERHEAD_BYTES);
+    if (write.spansShards()) {
+      lateWrites.add(write);
     }
   }
 
@@ -128,14 +128,10 @@ final class Subscription {
     if (!isClosed) {
       WrittenRow row = change instanceof ChangeBatch.PartitionChange write ? write.row() : null;
       queue.add(change);
-      chargeBytes(CHANGE_OVERHEAD_BYTES + (row == null ? 0 : row.data().length));
-    }
-  }
-
-  private void chargeBytes(int byteCount) {
-    queuedBytes += byteCount;
-    if (queuedBytes > MAX_QUEUED_BYTES) {
-      close();
+      queuedBytes += CHANGE_OVERHEAD_BYTES + (row == null ? 0 : row.data().length);
+      if (queuedBytes > MAX_QUEUED_BYTES) {
+        close();
+      }
     }
   }
 
