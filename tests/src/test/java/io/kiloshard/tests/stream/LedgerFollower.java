@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.stream.Lsn;
 import io.kiloshard.replication.ChangeEvent;
+import io.kiloshard.replication.PublishedRelation;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.stream.StreamConsumer.Transaction;
@@ -69,7 +70,7 @@ final class LedgerFollower implements AutoCloseable {
         while (!isStopped) {
           Transaction transaction = consumer.pollTransaction();
           if (transaction != null) {
-            applyTransaction(transaction);
+            applyTransaction(removeOids(transaction));
             consumer.confirmPosition(transaction.endLsn());
           } else {
             receivedLsn = consumer.getReceivedLsn();
@@ -83,6 +84,28 @@ final class LedgerFollower implements AutoCloseable {
         failure = e;
       }
     }
+  }
+
+  /** A later connection has other OIDs once bucket 0 has moved. See docs/clients.md. */
+  private static Transaction removeOids(Transaction transaction) {
+    return new Transaction(
+        transaction.endLsn(),
+        transaction.changes().stream().map(LedgerFollower::removeOid).toList());
+  }
+
+  private static ChangeEvent removeOid(ChangeEvent event) {
+    var change = (ChangeEvent.RowChange) event;
+    PublishedRelation relation = change.relation();
+    return new ChangeEvent.RowChange(
+        change.operation(),
+        new PublishedRelation(
+            0,
+            relation.name(),
+            relation.hasFullIdentity(),
+            relation.columns(),
+            relation.identity()),
+        change.oldRow(),
+        change.newRow());
   }
 
   private void applyTransaction(Transaction transaction) {
