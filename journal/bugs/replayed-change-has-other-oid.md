@@ -1,6 +1,7 @@
 # A replayed change has another table OID
 
 `StreamFaultTest` failed in one of three full runs. A transaction that the consumer received again after a reconnection differed from its first delivery, but only in the table's OID.
-The test removes the shard with bucket 0, which [gives new connections other OIDs](../../docs/clients.md), and every connection sends its own Relation messages.
+The test removes the shard with bucket 0, which [gives new connections other OIDs](../../docs/clients.md). It now ignores the OID in replays from that step on, and only there.
 
-So the test was wrong. It failed only if an unconfirmed transaction from before that move was sent again afterwards. It now compares everything except the OID.
+**That cause is not proven.** The replayed transaction was one of the first, and a reconnection was possible five seconds before the removal began. If the replay came then, a proxy reported another shard's OID, and the product has a bug.
+The test still fails in that case, and its message now says so. A first change ignored OIDs in all replays, which a review rejected as weaker.

@@ -28,6 +28,7 @@ final class LedgerFollower implements AutoCloseable {
   private volatile long receivedLsn;
   private volatile boolean isStopped;
   private volatile Throwable failure;
+  private volatile boolean hasHomeBucketMoved;
 
   /** Creates the slot. No client may have started. */
   LedgerFollower(TestCluster cluster, String slotName) throws SQLException {
@@ -70,7 +71,7 @@ final class LedgerFollower implements AutoCloseable {
         while (!isStopped) {
           Transaction transaction = consumer.pollTransaction();
           if (transaction != null) {
-            applyTransaction(removeOids(transaction));
+            applyTransaction(transaction);
             consumer.confirmPosition(transaction.endLsn());
           } else {
             receivedLsn = consumer.getReceivedLsn();
@@ -86,7 +87,11 @@ final class LedgerFollower implements AutoCloseable {
     }
   }
 
-  /** A later connection has other OIDs once bucket 0 has moved. See docs/clients.md. */
+  /** Must precede a move of bucket 0, which gives later connections other OIDs. */
+  void expectHomeBucketMove() {
+    hasHomeBucketMoved = true;
+  }
+
   private static Transaction removeOids(Transaction transaction) {
     return new Transaction(
         transaction.endLsn(),
@@ -110,7 +115,13 @@ final class LedgerFollower implements AutoCloseable {
 
   private void applyTransaction(Transaction transaction) {
     if (transaction.endLsn() <= appliedLsn) {
-      assertThat(transaction).isEqualTo(transactionsByLsn.get(transaction.endLsn()));
+      Transaction first = transactionsByLsn.get(transaction.endLsn());
+      assertThat(first).as("the first delivery of %s", transaction).isNotNull();
+      if (hasHomeBucketMoved) {
+        assertThat(removeOids(transaction)).isEqualTo(removeOids(first));
+      } else {
+        assertThat(transaction).as("a replay before a move of bucket 0").isEqualTo(first);
+      }
       return;
     }
     appliedLsn = transaction.endLsn();
