@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.stream.Lsn;
 import io.kiloshard.replication.ChangeEvent;
-import io.kiloshard.replication.PublishedRelation;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.stream.StreamConsumer.Transaction;
@@ -28,7 +27,6 @@ final class LedgerFollower implements AutoCloseable {
   private volatile long receivedLsn;
   private volatile boolean isStopped;
   private volatile Throwable failure;
-  private volatile boolean hasHomeBucketMoved;
 
   /** Creates the slot. No client may have started. */
   LedgerFollower(TestCluster cluster, String slotName) throws SQLException {
@@ -87,41 +85,9 @@ final class LedgerFollower implements AutoCloseable {
     }
   }
 
-  /** Must precede a move of bucket 0, which gives later connections other OIDs. */
-  void expectHomeBucketMove() {
-    hasHomeBucketMoved = true;
-  }
-
-  private static Transaction removeOids(Transaction transaction) {
-    return new Transaction(
-        transaction.endLsn(),
-        transaction.changes().stream().map(LedgerFollower::removeOid).toList());
-  }
-
-  private static ChangeEvent removeOid(ChangeEvent event) {
-    var change = (ChangeEvent.RowChange) event;
-    PublishedRelation relation = change.relation();
-    return new ChangeEvent.RowChange(
-        change.operation(),
-        new PublishedRelation(
-            0,
-            relation.name(),
-            relation.hasFullIdentity(),
-            relation.columns(),
-            relation.identity()),
-        change.oldRow(),
-        change.newRow());
-  }
-
   private void applyTransaction(Transaction transaction) {
     if (transaction.endLsn() <= appliedLsn) {
-      Transaction first = transactionsByLsn.get(transaction.endLsn());
-      assertThat(first).as("the first delivery of %s", transaction).isNotNull();
-      if (hasHomeBucketMoved) {
-        assertThat(removeOids(transaction)).isEqualTo(removeOids(first));
-      } else {
-        assertThat(transaction).as("a replay before a move of bucket 0").isEqualTo(first);
-      }
+      assertThat(transaction).isEqualTo(transactionsByLsn.get(transaction.endLsn()));
       return;
     }
     appliedLsn = transaction.endLsn();

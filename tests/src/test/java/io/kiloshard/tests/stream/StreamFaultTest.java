@@ -29,7 +29,6 @@ class StreamFaultTest {
         // Moves handle the updates of such a table differently.
         Sql.executeSql(connection, "ALTER TABLE accounts REPLICA IDENTITY FULL");
       }
-      live.expectHomeBucketMove();
       cluster.runCommand("shard", "remove", "shard-0");
       ledger.waitForCommits();
       // Without a clock, only the stream's reads raise an idle shard's timestamps.
