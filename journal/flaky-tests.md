@@ -1,0 +1,12 @@
+# Tests that fail by chance
+
+## Problem
+
+About every second run of the whole suite failed, each time in another test. The suite has no retries, because a retry would also hide a rare fault of the product.
+Repeating a 23-minute run finds too few such tests. So its parts ran on oversubscribed CPUs, in varying order, and the tests were read for assumptions about order and time.
+
+## Tests of single modules
+
+## Recent cluster tests
+
+## Older cluster tests, timed tests and the harness
