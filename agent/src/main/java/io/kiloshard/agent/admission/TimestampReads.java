@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class TimestampReads {
-  private static final long MAX_WAIT_MILLIS = 500;
+  /** For the earlier commits and the snapshot. A shard's backlog adds to it. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Rows with a commit this recent would probably get another before a batch has read them. */
   private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -210,6 +211,9 @@ public final class TimestampReads {
         return;
       }
       RetainedSnapshots.Lease retained = retainedSnapshots.findSnapshot(timestamp);
+      if (retained == null) {
+        snapshots.recordReadAge(timestamp);
+      }
       CompletableFuture<Void> ready =
           retained != null
               ? importRetained(statement, retained)
@@ -230,9 +234,12 @@ public final class TimestampReads {
                 .getEventLoop()
                 .schedule(
                     () -> refuseStatement(statement, Outcome.UNRESOLVED),
-                    MAX_WAIT_MILLIS,
-                    TimeUnit.MILLISECONDS);
+                    MAX_WAIT_NANOS + snapshots.getBacklogNanos(),
+                    TimeUnit.NANOSECONDS);
         ready.thenRun(() -> timeout.cancel(false));
+        if (retained == null) {
+          ready.thenRun(() -> snapshots.recordReadAge(timestamp));
+        }
       }
       statement.runAfter(
           ready,
@@ -376,6 +383,10 @@ public final class TimestampReads {
       }
       if (!isAdmitted || reply instanceof ShardReply.NotExecuted || statement.abortError != null) {
         return reply;
+      }
+      if (snapshot == null) {
+        // A read that a commit overtakes in the queue of its batch needs a snapshot only now.
+        snapshots.recordReadAge(timestamp);
       }
       Outcome outcome = findOutcome(statement, reply);
       if (outcome == Outcome.OUTDATED

@@ -2,6 +2,7 @@ package io.kiloshard.agent.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.RowBatch;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeepPage implements Listing.WriteObserver {
   private static final int MAX_WRITTEN_ROW_COUNT = 8192;
+
+  /** A page with this few queries needs no budget, so pages of all shards cannot starve it. */
+  private static final int MAX_UNBUDGETED_QUERY_COUNT = 4;
 
   /**
    * Keeps these queries to about a quarter of what an event loop can send. Proxies run the rest.
@@ -62,6 +66,9 @@ final class DeepPage implements Listing.WriteObserver {
   private final PageQuery.Projection projection;
   private final long creationTime;
 
+  /** As of {@link #creationTime}. Null if all shards must be queried. */
+  private final @Nullable SegmentPage cachedPage;
+
   private final List<WrittenRow> writtenRows = new ArrayList<>();
 
   private boolean hasUnknownWrite;
@@ -71,7 +78,9 @@ final class DeepPage implements Listing.WriteObserver {
       Listing listing,
       PagePlan plan,
       ReadPage request,
-      PageQuery.Projection projection) {
+      PageQuery.Projection projection,
+      @Nullable SegmentPage cachedPage) {
+    this.cachedPage = cachedPage;
     this.projection = projection;
     this.cache = cache;
     this.listing = listing;
@@ -84,19 +93,43 @@ final class DeepPage implements Listing.WriteObserver {
 
   /** Returns null if the request's writes cannot be observed, or the budget is exhausted. */
   static @Nullable DeepPage tryObserve(
-      PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
+      PageCache cache, PageSource source, PagePlan plan, ReadPage request, PageQueries queries) {
     PageCall.Lookup lookup = request.call().lookup();
     PageQuery.Prefix prefix = request.call().query().prefix();
     if (lookup == null || prefix == null || prefix.projection() == null) {
       return null;
     }
+    SegmentPage cachedPage = SegmentPage.find(cache, plan, request, queries);
+    int queryCount =
+        cachedPage == null
+            ? request.group().getAssignments().size()
+            : queries.findIndexes(cachedPage.staleBuckets()).cardinality();
     Listing listing =
         cache.findAnyListing(lookup.partitionHash(), prefix.table(), request.group().getBuckets());
     return listing != null
             && source.hasConfirmedWatch(lookup.partitionHash())
-            && cache.deepPageBudget.tryAcquire(request.group().getAssignments().size())
-        ? new DeepPage(cache, listing, plan, request, prefix.projection())
+            && (cachedPage != null && queryCount <= MAX_UNBUDGETED_QUERY_COUNT
+                || cache.deepPageBudget.tryAcquire(queryCount))
+        ? new DeepPage(cache, listing, plan, request, prefix.projection(), cachedPage)
         : null;
+  }
+
+  /** Returns the buckets that the page queries, or none if it queries all shards. */
+  BucketSet getStaleBuckets() {
+    return cachedPage == null ? BucketSet.EMPTY : cachedPage.staleBuckets();
+  }
+
+  CompletableFuture<SortedRows> readRows(PageQueries queries) {
+    if (cachedPage == null) {
+      return queries.createPageMerge().readAllShards();
+    }
+    queries.recordCommitStart(cachedPage.commitStartNanos());
+    return queries
+        .createPageMerge()
+        .refreshShards(
+            cachedPage.rows(),
+            queries.findIndexes(cachedPage.staleBuckets()),
+            /* retainsLastRow= */ false);
   }
 
   @Override

@@ -39,6 +39,9 @@ final class Listing {
    */
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
 
+  /** Each segment adds to the cost of applying changes. */
+  private static final int MAX_SEGMENT_COUNT = 16;
+
   /**
    * Everything other than the stored rows and the schema that decides the result of a prefix query.
    */
@@ -143,7 +146,14 @@ final class Listing {
 
   private @Nullable Snapshot snapshot;
 
-  /** The size without the snapshot. */
+  /**
+   * The ends of earlier snapshots, which refreshes have cut off, newest first. Each is exact from
+   * its first row on, for the shards whose version is current. It gets the changes but no refresh,
+   * so a page queries the other shards from its cursor. See journal/cheap-page-fallbacks.md.
+   */
+  final List<Snapshot> segments = new ArrayList<>(0);
+
+  /** The size without the snapshot and the segments. */
   private long ownBytes;
 
   Listing(Key key, byte @Nullable [] partitionValue, long creationTime) {
@@ -179,7 +189,11 @@ final class Listing {
   }
 
   long estimateHeapBytes() {
-    return ownBytes + (snapshot == null ? 0 : snapshot.rows().estimateHeapBytes());
+    long byteCount = ownBytes + (snapshot == null ? 0 : snapshot.rows().estimateHeapBytes());
+    for (Snapshot segment : segments) {
+      byteCount += segment.rows().estimateHeapBytes();
+    }
+    return byteCount;
   }
 
   @Nullable Snapshot getSnapshot() {
@@ -187,10 +201,38 @@ final class Listing {
   }
 
   void setSnapshot(Snapshot newSnapshot) {
+    Snapshot old = snapshot;
     snapshot = newSnapshot;
+    if (old != null && hasSharedRefreshes && format != null) {
+      SortedRows rows = ListingDepth.selectSegmentRows(old.rows(), newSnapshot.rows());
+      if (rows != null) {
+        segments.addFirst(new Snapshot(rows, old.versions(), old.commitStartNanos()));
+      }
+      segments.removeIf(
+          segment ->
+              newSnapshot.rows().isComplete()
+                  || findStaleBuckets(segment, writeTimes).equals(key.group().getBuckets()));
+      trimSegments(newSnapshot.rows().getRowCount());
+    }
     // A refresh stores the versions from its start, and needs the changes again.
     while (!appliedChanges.isEmpty()) {
       changes.addFirst(appliedChanges.removeLast());
+    }
+  }
+
+  /** Drops the deepest rows once the listing has an eighth more than {@link #maxRowCount}. */
+  private void trimSegments(int snapshotRowCount) {
+    int remainingCount = maxRowCount - snapshotRowCount;
+    for (int index = 0; index < segments.size(); index++) {
+      Snapshot segment = segments.get(index);
+      int rowCount = segment.rows().getRowCount();
+      if (remainingCount <= 0 || index == MAX_SEGMENT_COUNT) {
+        segments.subList(index, segments.size()).clear();
+      } else if (rowCount > remainingCount + maxRowCount / 8) {
+        SortedRows rows = segment.rows().copyRange(0, remainingCount);
+        segments.set(index, new Snapshot(rows, segment.versions(), segment.commitStartNanos()));
+      }
+      remainingCount -= rowCount;
     }
   }
 
@@ -208,12 +250,14 @@ final class Listing {
 
   /** Returns the buckets whose rows were not read at {@code versions} or later. */
   BucketSet findStaleBuckets(long[] versions) {
-    if (snapshot == null) {
-      return key.group().getBuckets();
-    }
+    return snapshot == null ? key.group().getBuckets() : findStaleBuckets(snapshot, versions);
+  }
+
+  /** The same for {@code source}, which is the snapshot or a segment. */
+  BucketSet findStaleBuckets(Snapshot source, long[] versions) {
     BucketSet stale = BucketSet.EMPTY;
     for (int index = 0; index < versions.length; index++) {
-      if (snapshot.versions()[index] < versions[index]) {
+      if (source.versions()[index] < versions[index]) {
         stale = stale.union(key.group().getAssignments().get(index).buckets());
       }
     }
@@ -255,33 +299,40 @@ final class Listing {
     if (snapshot == null || changes.isEmpty()) {
       return false;
     }
-    SortedRows rows = snapshot.rows();
-    long[] versions = snapshot.versions().clone();
+    snapshot = applyChanges(snapshot, comparator, /* isSegment= */ false);
+    segments.replaceAll(segment -> applyChanges(segment, comparator, /* isSegment= */ true));
+    trimSegments(snapshot.rows().getRowCount());
+    appliedChanges.addAll(changes);
+    changes.clear();
+    removeChanges(
+        refreshCount == 0 ? 0 : getMaxChangeCount(), /* keepsBacklog= */ isAwaitingRefresh());
+    return true;
+  }
+
+  private Snapshot applyChanges(Snapshot target, RowComparator comparator, boolean isSegment) {
+    SortedRows rows = target.rows();
+    long[] versions = target.versions().clone();
     for (Change change : changes) {
       int shardIndex = key.group().findIndex(change.bucket());
       if (versions[shardIndex] == change.oldVersion()) {
         versions[shardIndex] = change.newVersion();
       }
     }
-    long commitStartNanos = snapshot.commitStartNanos();
-    long[] oldVersions = snapshot.versions();
+    long commitStartNanos = target.commitStartNanos();
+    long[] oldVersions = target.versions();
     Arrays.setAll(
         versions,
         index -> versions[index] == writeTimes[index] ? versions[index] : oldVersions[index]);
     for (Change change : changes) {
       int shardIndex = key.group().findIndex(change.bucket());
       if (change.oldVersion() >= oldVersions[shardIndex]
-          && change.newVersion() <= versions[shardIndex]) {
+          && change.newVersion() <= versions[shardIndex]
+          && !(isSegment && rows.startsAfter(change.row(), comparator))) {
         rows.putRow(change.row(), change.bucket(), comparator, maxRowCount);
         commitStartNanos = CommitStarts.selectLater(commitStartNanos, change.commitStartNanos());
       }
     }
-    snapshot = new Snapshot(rows, versions, commitStartNanos);
-    appliedChanges.addAll(changes);
-    changes.clear();
-    removeChanges(
-        refreshCount == 0 ? 0 : getMaxChangeCount(), /* keepsBacklog= */ isAwaitingRefresh());
-    return true;
+    return new Snapshot(rows, versions, commitStartNanos);
   }
 
   private void removeChanges(int remainingCount, boolean keepsBacklog) {

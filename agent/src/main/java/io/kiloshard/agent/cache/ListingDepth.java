@@ -6,6 +6,7 @@ import io.kiloshard.core.shard.ShardGroup.Assignment;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 
 /** How many rows a listing keeps for cursors that inserts displace, and how many it may query. */
 final class ListingDepth {
@@ -39,6 +40,17 @@ final class ListingDepth {
     return rows.getRowCount() > policy.maxRowCount() * 5 / 4
         ? rows.copyRange(0, policy.maxRowCount())
         : rows;
+  }
+
+  /**
+   * Returns the end of {@code oldRows} that {@code newRows} lack, or null if that is short. The two
+   * overlap, so that a page at the boundary lies within one of them.
+   */
+  static @Nullable SortedRows selectSegmentRows(SortedRows oldRows, SortedRows newRows) {
+    int newCount = newRows.getRowCount();
+    return oldRows.getRowCount() > Math.max(newCount * 9 / 8, MAX_READ_ROW_COUNT)
+        ? oldRows.copyRange(newCount * 15 / 16, oldRows.getRowCount())
+        : null;
   }
 
   /**

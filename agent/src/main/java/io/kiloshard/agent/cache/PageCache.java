@@ -131,8 +131,7 @@ public final class PageCache {
    */
   Listing regroupListing(Listing old, PageCall.Lookup lookup, ShardGroup group) {
     Listing.Snapshot snapshot = old.getSnapshot();
-    BucketSet oldBuckets = old.key.group().getBuckets();
-    BucketSet currentBuckets = oldBuckets.subtract(old.findStaleBuckets(readVersions(old)));
+    applyInvalidations(old);
     requireNonNull(listingsByPartition.get(lookup.partitionHash())).remove(old);
     evictListing(old);
     Listing listing = addListing(lookup, old.key.withGroup(group));
@@ -141,6 +140,17 @@ public final class PageCache {
     if (snapshot == null) {
       return listing;
     }
+    listing.setSnapshot(regroupSnapshot(snapshot, old, listing));
+    old.segments.forEach(segment -> listing.segments.add(regroupSnapshot(segment, old, listing)));
+    updateSize(listing);
+    return listing;
+  }
+
+  private static Listing.Snapshot regroupSnapshot(
+      Listing.Snapshot snapshot, Listing old, Listing listing) {
+    ShardGroup group = listing.key.group();
+    BucketSet oldBuckets = old.key.group().getBuckets();
+    BucketSet currentBuckets = oldBuckets.subtract(old.findStaleBuckets(snapshot, old.writeTimes));
     // A version of 0 precedes the listing's creation, so its shard is stale.
     long[] versions = new long[listing.writeTimes.length];
     for (int index = 0; index < versions.length; index++) {
@@ -149,15 +159,12 @@ public final class PageCache {
       }
     }
     BucketSet removedBuckets = oldBuckets.subtract(group.getBuckets());
-    listing.setSnapshot(
-        new Listing.Snapshot(
-            removedBuckets.isEmpty()
-                ? snapshot.rows()
-                : snapshot.rows().withoutBuckets(removedBuckets, /* retainsLastRow= */ false),
-            versions,
-            snapshot.commitStartNanos()));
-    updateSize(listing);
-    return listing;
+    return new Listing.Snapshot(
+        removedBuckets.isEmpty()
+            ? snapshot.rows()
+            : snapshot.rows().withoutBuckets(removedBuckets, /* retainsLastRow= */ false),
+        versions,
+        snapshot.commitStartNanos());
   }
 
   Listing createListing(PageCall.Lookup lookup, Listing.Key key) {

@@ -98,6 +98,15 @@ final class PageQueries {
         source.isDiskBound());
   }
 
+  /** Returns a merge of the page's own query, which starts at its cursor. */
+  GroupMerge createPageMerge() {
+    return createMerge(
+        createReader(request.call().query().statement(), request.call().parameters()),
+        /* hasBucketColumn= */ false,
+        request.rowCount(),
+        request.rowCount());
+  }
+
   GroupMerge.ShardReader createReader(ShardStatement statement, Parameters parameters) {
     return (shardIndex, limit) ->
         queryShard(

@@ -62,6 +62,7 @@ final class PageRead {
   boolean isAnswered;
 
   private @Nullable IndexRead indexRead;
+  private @Nullable DeepPage deepPage;
 
   PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
     this.cache = cache;
@@ -82,6 +83,9 @@ final class PageRead {
   ShardReply createTimeoutReply() {
     if (indexRead != null) {
       return new ShardReply.PageDeclined(indexRead.getAwaitedBuckets());
+    }
+    if (deepPage != null) {
+      return new ShardReply.PageDeclined(deepPage.getStaleBuckets());
     }
     if (awaitsRefillPermit) {
       // The proxy's own queries would cost as much as the refill, and fill nothing.
@@ -235,18 +239,8 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readFromShards() {
-    return (policy.isShared() ? readDeepPage() : queryAllShards())
+    return (policy.isShared() ? readDeepPage() : queries.createPageMerge().readAllShards())
         .thenApply(rows -> rows.copyRows(0, request.rowCount()));
-  }
-
-  private CompletableFuture<SortedRows> queryAllShards() {
-    return queries
-        .createMerge(
-            queries.createReader(request.call().query().statement(), request.call().parameters()),
-            /* hasBucketColumn= */ false,
-            request.rowCount(),
-            request.rowCount())
-        .readAllShards();
   }
 
   /** Leaves the page to a global index or the proxy unless a {@link DeepPage} can validate it. */
@@ -254,12 +248,12 @@ final class PageRead {
     DeepPage page =
         request.call().indexLookup() != null
             ? null
-            : DeepPage.tryObserve(cache, source, plan, request);
+            : DeepPage.tryObserve(cache, source, plan, request, queries);
     if (page == null) {
       return queries.refusePage(DECLINED);
     }
-    awaitedListing = null;
-    return queryAllShards()
+    deepPage = page;
+    return page.readRows(queries)
         .thenCompose(
             rows ->
                 page.validatePage(rows)

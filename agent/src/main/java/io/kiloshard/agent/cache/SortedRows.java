@@ -199,6 +199,14 @@ final class SortedRows {
     return index;
   }
 
+  /** Tests whether {@code row} sorts before all rows. */
+  boolean startsAfter(byte[] row, RowComparator comparator) {
+    unpackRows();
+    return rowCount == 0
+        || comparator.createCursor(new RowBatch(row, 0, row.length, 1)).compareKeys(rows[offset])
+            < 0;
+  }
+
   private boolean hasSortKey(int index, RowCursor cursor) {
     return index < rowCount && cursor.compareKeys(rows[offset + index]) == 0;
   }

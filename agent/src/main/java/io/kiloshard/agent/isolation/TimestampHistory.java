@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * the event loop.
  */
 public final class TimestampHistory {
-  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
+  public static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_COMMIT_COUNT = 20_000;
   private static final long LONG_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

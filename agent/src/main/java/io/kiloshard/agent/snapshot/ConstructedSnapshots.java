@@ -110,7 +110,7 @@ public final class ConstructedSnapshots {
 
   private final List<SnapshotHolder> retiredHolders = new ArrayList<>();
   private final BitSet usedFileIndexes = new BitSet();
-  private final HistoryLength historyLength = new HistoryLength();
+  private final HistoryLength historyLength = new HistoryLength(Environment::getNanos);
 
   /** With this many, long reads keep the current holders from being replaced. */
   private final int maxHolderCount;
@@ -171,6 +171,19 @@ public final class ConstructedSnapshots {
       isRotating = true;
       rotateHolders();
     }
+  }
+
+  /** Extends the history if a read still needs it long after its {@code timestamp}. */
+  public void recordReadAge(long timestamp) {
+    long latest = agentClock.readTime().latest();
+    if (latest != ClusterClock.UNKNOWN) {
+      historyLength.recordReadAge(latest - timestamp);
+    }
+  }
+
+  /** See {@link HistoryLength#getBacklogNanos}. */
+  public long getBacklogNanos() {
+    return historyLength.getBacklogNanos();
   }
 
   /**
@@ -327,7 +340,7 @@ public final class ConstructedSnapshots {
 
   private void recordCommit() {
     if (!holders.isEmpty()
-        && historyLength.isLeased()
+        && (historyLength.isLeased() || getBacklogNanos() > 0)
         && ++commitCount > maxXidCount / XID_COUNT_DIVISOR) {
       commitCount = 0;
       LongPredicate hasCommitsUpTo = isolation.markEndedCommits();
@@ -359,7 +372,7 @@ public final class ConstructedSnapshots {
   }
 
   private void replaceOldestHolder() {
-    if (!holders.isEmpty() && !holders.getLast().isOlderThan(historyLength.getNanos())) {
+    if (!holders.isEmpty() && !holders.getLast().isOlderThan(historyLength)) {
       return;
     }
     if (holders.size() == CURRENT_HOLDER_COUNT

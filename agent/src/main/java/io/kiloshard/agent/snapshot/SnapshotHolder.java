@@ -37,6 +37,10 @@ final class SnapshotHolder {
   long startTimestamp = Long.MAX_VALUE;
 
   private final long startNanos = Environment.getNanos();
+
+  /** When the transaction has begun, which under a backlog is long after {@link #startNanos}. */
+  private long beginNanos = startNanos;
+
   private final BackendPool pool;
   private final CompletableFuture<Backend> backend;
   private final CompletableFuture<SnapshotFile> file;
@@ -60,14 +64,18 @@ final class SnapshotHolder {
             .thenApply(
                 _ -> {
                   startTimestamp = clock.getLastTimestamp();
+                  beginNanos = Environment.getNanos();
                   return new SnapshotFile(layout, export.getFirstRow());
                 });
     lastExchange = file;
   }
 
-  /** Tests whether the transaction has begun, and was requested {@code ageNanos} ago. */
-  boolean isOlderThan(long ageNanos) {
-    return file.isDone() && Environment.getNanos() - startNanos >= ageNanos;
+  /** Tests whether the transaction has begun, and is old enough to provide {@code length} alone. */
+  boolean isOlderThan(HistoryLength length) {
+    long nowNanos = Environment.getNanos();
+    return file.isDone()
+        && nowNanos - startNanos >= length.getNanos()
+        && nowNanos - beginNanos >= length.getBacklogNanos();
   }
 
   @Nullable Throwable findFailure() {
