@@ -117,6 +117,7 @@ public final class ChangeCodec {
               .setShardId(shardId)
               .setPartitionHash(partitionHash)
               .setIsLagging(isLagging);
+      case ChangeBatch.ShardLag() -> builder.setShardLag(true);
       case ChangeBatch.WatchConfirmation(long watchHash) ->
           builder.setConfirmedWatchHash(watchHash);
     }
@@ -137,6 +138,7 @@ public final class ChangeCodec {
               change.getIndexLag().getShardId(),
               change.getIndexLag().getPartitionHash(),
               change.getIndexLag().getIsLagging());
+      case SHARD_LAG -> new ChangeBatch.ShardLag();
       case CONFIRMED_WATCH_HASH ->
           new ChangeBatch.WatchConfirmation(change.getConfirmedWatchHash());
       case KIND_NOT_SET -> throw new IllegalArgumentException("unknown kind of change");

@@ -42,6 +42,7 @@ final class ChangePoller {
   private final WitnessQuorum witnesses;
   private final BucketClaims claims;
   private final IntObjectHashMap<HeldLease> leases;
+  private final PublisherHistory history = new PublisherHistory();
   private final CompletableFuture<Void> end = new CompletableFuture<>();
   private List<HeldLease> grantedLeases = new ArrayList<>();
   private Map<Long, PendingWrites.Entry> pendingWritesById = new HashMap<>();
@@ -91,7 +92,7 @@ final class ChangePoller {
   void revokeLeases(long lastBatchNumber) {
     if (lastBatchNumber > revokedBatchNumber && lastBatchNumber >= batchNumber) {
       revokedBatchNumber = lastBatchNumber;
-      subscriber.recordSuspension();
+      history.revocationTime = subscriber.recordInterruption();
       grantedLeases.forEach(lease -> lease.isSuspended = true);
     }
   }
@@ -159,7 +160,7 @@ final class ChangePoller {
   private boolean updateSuspension(ChangeBatch batch) {
     batchNumber++;
     if (batch.followsRevocation()) {
-      subscriber.recordSuspension();
+      history.revocationTime = subscriber.recordInterruption();
     }
     boolean isSuspended =
         batchNumber <= revokedBatchNumber || batch.termId() != witnesses.getTermId();
@@ -173,6 +174,8 @@ final class ChangePoller {
 
   private void stop() {
     subscriber.removePoller(this);
+    // The outcomes of the pending writes stay unknown.
+    recordWrite(null);
     pendingWritesById.values().forEach(entry -> cache.invalidateBuckets(entry.write.buckets()));
     replacePendingWrites(List.of());
     replaceLeases(List.of(), 0);
@@ -189,9 +192,13 @@ final class ChangePoller {
     pendingWritesById = new HashMap<>();
     for (ChangeBatch.PendingWrite write : writes) {
       PendingWrites.Entry known = ended.remove(write.id());
+      if (known == null) {
+        history.recordPendingWrite(write, subscriber.advanceClock());
+      }
       pendingWritesById.put(
           write.id(), known != null ? known : cache.pendingWrites.addWrite(write));
     }
+    ended.keySet().forEach(history::endPendingWrite);
     ended.values().forEach(PendingWrites.Entry::remove);
   }
 
@@ -212,6 +219,7 @@ final class ChangePoller {
                 var row,
                 long commitAgeNanos) -> {
           network.recordLoad(partitionHash);
+          recordWrite(partitionHash);
           cache.recordWrite(
               buckets,
               partitionHash,
@@ -223,9 +231,15 @@ final class ChangePoller {
           }
           changedHashes.add(partitionHash);
         }
-        case ChangeBatch.TableChange(BucketSet buckets, TableName table) ->
-            cache.invalidateTable(buckets, table);
-        case ChangeBatch.BucketChange(BucketSet buckets) -> cache.invalidateBuckets(buckets);
+        case ChangeBatch.TableChange(BucketSet buckets, TableName table) -> {
+          recordWrite(null);
+          cache.invalidateTable(buckets, table);
+        }
+        case ChangeBatch.BucketChange(BucketSet buckets) -> {
+          recordWrite(null);
+          cache.invalidateBuckets(buckets);
+        }
+        case ChangeBatch.ShardLag() -> recordWrite(null);
         case ChangeBatch.Activation(MoveAttempt move) -> applyActivation(move);
         case ChangeBatch.IndexLag lag -> applyLag(lag);
         case ChangeBatch.WatchConfirmation(long watchHash) -> confirmWatch(watchHash);
@@ -237,9 +251,15 @@ final class ChangePoller {
     return changedHashes;
   }
 
+  /** A null {@code partitionHash} stands for all partitions. */
+  private void recordWrite(@Nullable Long partitionHash) {
+    history.recordWrite(partitionHash, subscriber.advanceClock());
+  }
+
   private void applyLag(ChangeBatch.IndexLag change) {
     var lag = new PartitionLag(change.shardId(), change.partitionHash());
     if (change.isLagging() && lags.add(lag)) {
+      recordWrite(lag.partitionHash());
       cache.indexLags.beginLag(lag.shardId(), lag.partitionHash());
     } else if (!change.isLagging() && lags.remove(lag)) {
       cache.indexLags.endLag(lag.shardId(), lag.partitionHash());
@@ -265,6 +285,7 @@ final class ChangePoller {
 
   /** Keeps the moved rows if no change of the source or the target can be missing. */
   private void applyActivation(MoveAttempt move) {
+    recordWrite(null);
     claims.recordOwnerChange(move.buckets(), loop.ticker().nanoTime());
     cache.pendingWrites.recordObservationGap();
     HeldLease source = leases.get(move.sourceShardId());
@@ -294,17 +315,26 @@ final class ChangePoller {
     for (ChangeBatch.Lease grant : grants) {
       HeldLease lease = findContinuedLease(grant);
       if (lease == null) {
-        lease = new HeldLease(connection, grant, nowNanos);
+        lease = new HeldLease(connection, history, grant, nowNanos);
         leases.put(grant.shardId(), lease);
         claims.recordOwnerChange(grant.buckets(), nowNanos);
         cache.invalidateBuckets(grant.buckets());
       }
-      boolean hasLapsed =
-          !previousLeases.contains(lease) || lease.previousExpiryNanos - nowNanos <= 0;
-      if (hasLapsed) {
+      boolean isRenewal = previousLeases.contains(lease);
+      boolean hasLapsed = !isRenewal || lease.previousExpiryNanos - nowNanos <= 0;
+      boolean hasChanged = !isRenewal || !lease.getGrant().equals(grant);
+      if (!isRenewal) {
         cache.pendingWrites.recordObservationGap();
+      } else if (hasLapsed) {
+        subscriber.metrics.recordLapse();
       }
-      hasNewLease |= hasLapsed || !lease.getGrant().equals(grant);
+      if (hasLapsed) {
+        history.lapseTime = subscriber.recordInterruption();
+      }
+      if (hasChanged) {
+        recordWrite(null);
+      }
+      hasNewLease |= hasLapsed || hasChanged;
       lease.setGrant(grant, grantNanos + ChangeBatch.Lease.DURATION_NANOS);
       grantedLeases.add(lease);
       cache.indexLags.setShardLag(grant.shardId(), grant.hasIndexLag());

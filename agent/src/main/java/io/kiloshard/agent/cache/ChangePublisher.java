@@ -105,15 +105,18 @@ public final class ChangePublisher {
   void removePendingWrite(PendingWrites.Entry entry) {
     if (pendingWrites.remove(entry) != null) {
       entry.remove();
-      publishPendingWrite(entry.write);
+      publishPendingWrite(entry);
     }
   }
 
-  /** Completes once the subscribers that watch {@code write} know whether it is pending. */
-  CompletableFuture<Void> publishPendingWrite(ChangeBatch.PendingWrite write) {
+  /** Completes once the subscribers that watch {@code entry} know whether it is pending. */
+  CompletableFuture<Void> publishPendingWrite(PendingWrites.Entry entry) {
     CompletableFuture<Void> delivery = Deliveries.DELIVERED;
     for (Subscription subscription : subscriptions) {
-      if (isWatched(write, subscription)) {
+      if (isWatched(entry.write, subscription)) {
+        if (entry.isPending()) {
+          subscription.addLateWrite(entry.write);
+        }
         delivery = Deliveries.combine(delivery, subscription.requestBatch());
       }
     }

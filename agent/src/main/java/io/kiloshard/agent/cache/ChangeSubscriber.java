@@ -61,6 +61,7 @@ final class ChangeSubscriber {
   final EventLoop loop;
   final PageCache cache;
   final SubscriberNetwork network;
+  final SharedPageMetrics metrics;
   private final Runnable leaseListener;
   private final Set<LoopAddress> connectedAgents = new HashSet<>();
   final IntObjectHashMap<HeldLease> leases = new IntObjectHashMap<>();
@@ -71,14 +72,20 @@ final class ChangeSubscriber {
   private long lastUseNanos;
   private long nextDiscoveryNanos;
   private long batchCount;
-  private long suspensionCount;
+  private long clock;
+  private long suspensionTime;
+  private long interruptionTime;
   private int lastSubscriptionId;
   private boolean isWitnessUpdateScheduled;
   int unconfirmedIndexWatchCount;
 
   /** {@code leaseListener} runs when a lease becomes valid or changes. */
   ChangeSubscriber(
-      EventLoop loop, PageCache cache, SubscriberNetwork network, Runnable leaseListener) {
+      EventLoop loop,
+      PageCache cache,
+      SubscriberNetwork network,
+      SharedPageMetrics metrics,
+      Runnable leaseListener) {
     this.loop = loop;
     refreshes = new ReadLimiter(loop, REFRESH_PERMIT_MILLIS);
     witnesses = new WitnessQuorum(loop, this::applyRevocation);
@@ -86,6 +93,7 @@ final class ChangeSubscriber {
     throttle = new BatchThrottle(loop.ticker().nanoTime());
     this.cache = cache;
     this.network = network;
+    this.metrics = metrics;
     this.leaseListener = leaseListener;
     nextDiscoveryNanos = loop.ticker().nanoTime();
     cache.setCreationListener(
@@ -105,12 +113,26 @@ final class ChangeSubscriber {
     return batchCount;
   }
 
-  /** A page is invalid if this has changed between its start and its confirmation. */
-  long getSuspensionCount() {
-    return suspensionCount;
+  /** Returns the logical time, which orders the starts of pages among the publishers' reports. */
+  long getClock() {
+    return clock;
   }
 
-  /** Completes once {@link #getSuspensionCount} includes every revocation until now. */
+  long advanceClock() {
+    return ++clock;
+  }
+
+  /** Returns when all leases were last suspended, which invalidates every page in progress. */
+  long getSuspensionTime() {
+    return suspensionTime;
+  }
+
+  /** Returns the latest lapse or revocation in any {@link PublisherHistory}. */
+  long getInterruptionTime() {
+    return interruptionTime;
+  }
+
+  /** Completes once the leases and their histories reflect every revocation until now. */
   CompletableFuture<Void> awaitRevocations() {
     CompletableFuture<Void> confirmation = witnesses.awaitRevocations();
     if (!confirmation.isDone()) {
@@ -144,7 +166,7 @@ final class ChangeSubscriber {
     if (witnesses.updateMembers(
         connections,
         network.listWitnessCandidates().stream().filter(responsive::contains).toList())) {
-      suspensionCount++;
+      suspensionTime = advanceClock();
       pollers.forEach(ChangePoller::beginTerm);
     }
   }
@@ -157,7 +179,7 @@ final class ChangeSubscriber {
       }
     }
     // A page may have used the leases before the subscription ended.
-    suspensionCount++;
+    suspensionTime = advanceClock();
   }
 
   /** Returns the shard's newest lease, which may have expired. */
@@ -247,8 +269,10 @@ final class ChangeSubscriber {
         throttle.recordBatch(nowNanos));
   }
 
-  void recordSuspension() {
-    suspensionCount++;
+  /** Returns the time of a lapse or revocation of one publisher's leases. */
+  long recordInterruption() {
+    interruptionTime = advanceClock();
+    return interruptionTime;
   }
 
   /** Must be called once a poller has applied a batch. */

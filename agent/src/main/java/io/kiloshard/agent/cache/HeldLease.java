@@ -12,6 +12,7 @@ import java.util.Map;
  */
 final class HeldLease {
   final PublisherConnection connection;
+  final PublisherHistory history;
 
   /** For each earlier epoch, the highest commit counter that the shard has admitted. */
   private final Map<Long, Long> admittedCounters = new HashMap<>();
@@ -32,7 +33,12 @@ final class HeldLease {
   /** Whether it may be revoked, or belongs to an earlier term. The next batch replaces it. */
   boolean isSuspended;
 
-  HeldLease(PublisherConnection connection, ChangeBatch.Lease grant, long nowNanos) {
+  HeldLease(
+      PublisherConnection connection,
+      PublisherHistory history,
+      ChangeBatch.Lease grant,
+      long nowNanos) {
+    this.history = history;
     this.connection = connection;
     this.grant = grant;
     expiryNanos = nowNanos;

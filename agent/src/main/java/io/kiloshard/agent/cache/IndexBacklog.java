@@ -206,6 +206,9 @@ public final class IndexBacklog {
 
   private CompletableFuture<Void> addShardLag(long endRound) {
     if (shardLagRound == 0) {
+      publisher
+          .getSubscriptions()
+          .forEach(subscription -> subscription.queueChange(new ChangeBatch.ShardLag()));
       shardLagDelivery = publisher.replaceLeases();
     }
     shardLagRound = Math.max(shardLagRound, endRound);

@@ -3,8 +3,8 @@ package io.kiloshard.agent.cache;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How long a subscriber asks publishers to wait before they revoke its leases. A page needs all
- * leases at one time, so one that always acknowledges late would otherwise never finish a page.
+ * How long a subscriber asks publishers to wait before they revoke its leases. A revocation repeats
+ * a busy listing's pages, so one that always acknowledges late would never finish them.
  */
 final class RevocationBackoff {
   private static final long INITIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);

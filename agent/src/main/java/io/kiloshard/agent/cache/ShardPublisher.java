@@ -217,7 +217,7 @@ public final class ShardPublisher {
       BucketSet buckets, int tableSlot, @Nullable Long partitionHash, boolean spansShards) {
     PendingWrites.Entry entry =
         publisher.addPendingWrite(this, buckets, tableSlot, partitionHash, spansShards);
-    addDelivery(publisher.publishPendingWrite(entry.write));
+    addDelivery(publisher.publishPendingWrite(entry));
     return entry;
   }
 

@@ -32,6 +32,8 @@ final class SharedPageRead implements PageSource {
   /** The proxy's query ID is unique only within its own connection. */
   final long forwardedQueryId;
 
+  final long arrivalNanos;
+
   private final BitSet undecidedIndexes = new BitSet();
   private final BitSet leasedIndexes = new BitSet();
   private final BitSet queriedShardIds = new BitSet();
@@ -54,6 +56,7 @@ final class SharedPageRead implements PageSource {
     this.subscriber = subscriber;
     this.origin = origin;
     this.request = request;
+    this.arrivalNanos = arrivalNanos;
     attemptNanos = arrivalNanos;
     this.forwardedQueryId = forwardedQueryId;
     this.replySink = replySink;
@@ -83,25 +86,6 @@ final class SharedPageRead implements PageSource {
         .getAssignments()
         .forEach(shard -> versions.accept(getLease(shard.shardId()).getGrant().schemaVersion()));
     return versions;
-  }
-
-  /** A pending write is delivered in time only under a valid lease. */
-  boolean areLeasesValid(ShardGroup group, long nowNanos) {
-    for (Assignment shard : group.getAssignments()) {
-      if (!getLease(shard.shardId()).isValid(nowNanos)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  boolean hasSuspendedLease(ShardGroup group) {
-    for (Assignment shard : group.getAssignments()) {
-      if (getLease(shard.shardId()).isSuspended) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Makes the next attempt wait for each shard's lease again. */

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.agent.cache.SharedPageMetrics.FailureReason;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowFormat;
@@ -50,9 +51,10 @@ final class SharedPageService {
   private final SubscriberNetwork network;
   private final PageRelay relay;
   private final PageRate rate;
+  private final SharedPageMetrics metrics;
   private final Map<Long, SharedPageRead> readsByQueryId = new HashMap<>();
   private final Map<Integer, Lapse> lapsesByShard = new HashMap<>();
-  private List<SharedPageRead> waitingReads = new ArrayList<>();
+  private List<Runnable> waitingReads = new ArrayList<>();
   private boolean isRetryScheduled;
   private boolean hasNewLease;
   private long lastQueryId;
@@ -69,7 +71,9 @@ final class SharedPageService {
     this.loop = loop;
     this.network = network;
     pages = new PageService(loop, maxCacheBytes, registry, "kiloshard.shared.page");
-    subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::handleNewLease);
+    metrics = new SharedPageMetrics(registry);
+    subscriber =
+        new ChangeSubscriber(loop, pages.getCache(), network, metrics, this::handleNewLease);
     relay = new PageRelay(loop, network);
     rate = new PageRate(pagesPerRelaySecond, loop.ticker().nanoTime());
     FunctionCounter.builder("kiloshard.shared.page.relayed.pages", relay, PageRelay::getPageCount)
@@ -157,8 +161,13 @@ final class SharedPageService {
         return;
       }
     }
+    enqueueRetry(read, () -> startOrEnqueueRead(read));
+  }
+
+  /** Runs {@code retry} after the next new lease, or after {@link #RETRY_INTERVAL_MILLIS}. */
+  private void enqueueRetry(SharedPageRead read, Runnable retry) {
     pages.retainListing(read.request);
-    waitingReads.add(read);
+    waitingReads.add(retry);
     if (!isRetryScheduled) {
       isRetryScheduled = true;
       loop.schedule(
@@ -184,9 +193,9 @@ final class SharedPageService {
   }
 
   private void retryWaitingReads() {
-    List<SharedPageRead> reads = waitingReads;
+    List<Runnable> reads = waitingReads;
     waitingReads = new ArrayList<>();
-    reads.forEach(this::startOrEnqueueRead);
+    reads.forEach(Runnable::run);
   }
 
   private boolean isLeaseAwaited(int shardId, long waitedNanos) {
@@ -222,12 +231,17 @@ final class SharedPageService {
     BucketSet missingBuckets =
         read.request.group().getBuckets().subtract(leased.group().getBuckets());
     if (!missingBuckets.isEmpty()) {
-      pages.retainListing(read.request);
-      sendReply(read, new ShardReply.PageDeclined(missingBuckets));
+      declineWithoutLease(read, missingBuckets);
     } else {
-      long suspensionCount = subscriber.getSuspensionCount();
-      pages.readPage(read, leased, reply -> finishRead(read, leased, suspensionCount, reply));
+      var validation = new LeaseValidation(subscriber, leased);
+      pages.readPage(read, leased, reply -> finishRead(read, leased, validation, reply));
     }
+  }
+
+  private void declineWithoutLease(SharedPageRead read, BucketSet buckets) {
+    pages.retainListing(read.request);
+    metrics.recordFailure(FailureReason.NO_LEASE);
+    sendReply(read, new ShardReply.PageDeclined(buckets));
   }
 
   private void sendReply(SharedPageRead read, ShardReply reply) {
@@ -236,14 +250,22 @@ final class SharedPageService {
     }
   }
 
+  private void sendResult(SharedPageRead read, ShardReply reply) {
+    metrics.recordReply(reply, loop.ticker().nanoTime() - read.arrivalNanos);
+    sendReply(read, reply);
+  }
+
   private void finishRead(
-      SharedPageRead read, ShardRequest.ReadPage leased, long suspensionCount, ShardReply reply) {
+      SharedPageRead read,
+      ShardRequest.ReadPage leased,
+      LeaseValidation validation,
+      ShardReply reply) {
     if (reply.isRedirect() && ++read.restartCount <= MAX_RESTART_COUNT) {
       startOrEnqueueRead(read);
       return;
     }
     if (!(reply instanceof ShardReply.Page page)) {
-      sendReply(read, reply);
+      sendResult(read, reply);
       return;
     }
     RowFormat format =
@@ -253,26 +275,42 @@ final class SharedPageService {
     if (format != null) {
       subscriber.recordRead(format);
     }
-    if (!read.areLeasesValid(leased.group(), loop.ticker().nanoTime())) {
-      sendReply(read, markRejected(page));
-    } else if (read.hasSuspendedLease(leased.group())) {
+    long readNanos = loop.ticker().nanoTime();
+    Deliveries.runAfter(
+        subscriber.awaitRevocations(),
+        () -> {
+          validation.checkOtherPublishers();
+          validatePage(read, validation, page, readNanos);
+        });
+  }
+
+  /** Waits for the interrupted leases, whose renewals tell whether {@code page} lacks a write. */
+  private void validatePage(
+      SharedPageRead read, LeaseValidation validation, ShardReply.Page page, long readNanos) {
+    long nowNanos = loop.ticker().nanoTime();
+    validation.checkLeases(nowNanos);
+    FailureReason failure = validation.getFailure();
+    if (failure == FailureReason.REVOCATION) {
       repeatAttempt(read, page);
+    } else if (failure != null) {
+      metrics.recordFailure(failure);
+      sendReply(read, markRejected(page));
+    } else if (!validation.hasAwaitedShards()) {
+      sendResult(read, page);
     } else {
-      // Without a revocation, every write has waited for this agent while it read the page.
-      Deliveries.runAfter(
-          subscriber.awaitRevocations(),
-          () -> {
-            if (subscriber.getSuspensionCount() == suspensionCount) {
-              sendReply(read, page);
-            } else {
-              repeatAttempt(read, page);
-            }
-          });
+      BucketSet overdueBuckets =
+          validation.findAwaitedBuckets(shardId -> !isLeaseAwaited(shardId, nowNanos - readNanos));
+      if (overdueBuckets.isEmpty()) {
+        enqueueRetry(read, () -> validatePage(read, validation, page, readNanos));
+      } else {
+        declineWithoutLease(read, overdueBuckets);
+      }
     }
   }
 
   private void repeatAttempt(SharedPageRead read, ShardReply.Page page) {
     long nowNanos = loop.ticker().nanoTime();
+    metrics.recordFailure(FailureReason.REVOCATION);
     if (read.suspendedAttemptCount >= BACKOFF_ATTEMPT_COUNT) {
       subscriber.backoff.increaseTimeout(read.attemptNanos, nowNanos);
     }

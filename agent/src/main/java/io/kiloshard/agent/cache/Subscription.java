@@ -108,12 +108,12 @@ final class Subscription {
   }
 
   /**
-   * Makes the next batch list {@code write}, even if it has ended by then. It was pending before
-   * the subscriber's watch, so its commit does not wait for that batch.
+   * Makes the next batch list {@code write}, even if it has ended by then. Its commit does not wait
+   * for that batch if it was pending before the subscriber's watch, or the leases are interrupted.
    */
   void addLateWrite(ChangeBatch.PendingWrite write) {
-    if (write.spansShards()) {
-      lateWrites.add(write);
+    if (write.spansShards() && !isClosed && lateWrites.add(write)) {
+      chargeBytes(CHANGE_OVERHEAD_BYTES);
     }
   }
 
@@ -128,10 +128,14 @@ final class Subscription {
     if (!isClosed) {
       WrittenRow row = change instanceof ChangeBatch.PartitionChange write ? write.row() : null;
       queue.add(change);
-      queuedBytes += CHANGE_OVERHEAD_BYTES + (row == null ? 0 : row.data().length);
-      if (queuedBytes > MAX_QUEUED_BYTES) {
-        close();
-      }
+      chargeBytes(CHANGE_OVERHEAD_BYTES + (row == null ? 0 : row.data().length));
+    }
+  }
+
+  private void chargeBytes(int byteCount) {
+    queuedBytes += byteCount;
+    if (queuedBytes > MAX_QUEUED_BYTES) {
+      close();
     }
   }
 

@@ -4,6 +4,7 @@ import static io.kiloshard.agent.cache.PageSimulation.NO_CURSOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,5 +33,21 @@ class LeaseRenewalTest {
                 + simulation.pendingReadCount)
         .isZero();
     assertThat(simulation.violations).isEmpty();
+    assertThat(simulation.countLapses()).isZero();
+  }
+
+  @Test
+  void lapsesAndDeclinedPagesAreCounted() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 1, 1 << 20, 30);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.delayRepliesFromLastAgent();
+    simulation.advanceTime(600);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.advanceTime(1_100);
+    simulation.resumeConnections();
+    simulation.runAllEvents();
+
+    assertThat(simulation.countFailedAttempts("no_lease")).isOne();
+    assertThat(simulation.countLapses()).isPositive();
   }
 }

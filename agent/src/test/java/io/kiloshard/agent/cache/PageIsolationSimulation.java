@@ -59,7 +59,7 @@ final class PageIsolationSimulation {
     }
   }
 
-  private void startTransaction() {
+  void startTransaction() {
     if (keysInFlight.contains(PAIRED_KEYS.getFirst())
         || !PAIRED_KEYS.stream().allMatch(this::admitsWrite)) {
       return;
@@ -199,7 +199,7 @@ final class PageIsolationSimulation {
             (_, sink) -> sink.accept(ShardReply.Completed.ofCommand("", 0)));
   }
 
-  private void readPage() {
+  void readPage() {
     Map<Long, Long> minValues = Map.copyOf(seenValues);
     long startNanos = simulation.channel.eventLoop().ticker().nanoTime();
     simulation.readPage(

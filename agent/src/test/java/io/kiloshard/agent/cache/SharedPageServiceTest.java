@@ -563,34 +563,6 @@ class SharedPageServiceTest {
     assertThat(simulation.pendingReadCount).isZero();
   }
 
-  @Property
-  void pageIsRejectedIfALeaseLapsesDuringItsQueries(@ForAll boolean isRenewedFirst) {
-    SharedPageSimulation simulation = createWarmSimulation();
-    simulation.advanceTime(400);
-    simulation.runAllEvents();
-    var heldQueries = new ArrayList<Runnable>();
-    simulation.queryFence = (_, query) -> heldQueries.add(query);
-    var replies = new ArrayList<ShardReply>();
-    simulation.readPage(simulation.createPageRequest(1, NO_CURSOR, 1), replies::add);
-    simulation.runAllEvents();
-    simulation.queryFence = (_, query) -> query.run();
-    simulation.delayRepliesFromLastAgent();
-    if (!isRenewedFirst) {
-      heldQueries.forEach(Runnable::run);
-      heldQueries.clear();
-      simulation.runAllEvents();
-    }
-    simulation.advanceTime(1_200);
-    simulation.resumeConnections();
-    simulation.runAllEvents();
-    heldQueries.forEach(Runnable::run);
-    simulation.runAllEvents();
-    assertThat(replies)
-        .singleElement()
-        .isInstanceOfSatisfying(
-            ShardReply.Page.class, page -> assertThat(page.crossShardAgeNanos()).isZero());
-  }
-
   /** Returns one agent with two shards, whose subscriber caches partition 0. */
   private static SharedPageSimulation createWarmSimulation() {
     var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1 << 20, 3_000);

@@ -47,6 +47,7 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   private final List<SharedPageService> services;
   private final List<FakeConnection> connections = new ArrayList<>();
   private final Map<List<Integer>, FakeConnection> revocationConnections = new LinkedHashMap<>();
+  private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private int readCount;
   boolean receivesPages = true;
 
@@ -60,6 +61,10 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
   boolean hasWitnesses;
 
   Defect defect = Defect.NONE;
+
+  /** Whether batches lack the cross-shard writes that have ended before they are sent. */
+  boolean omitsEndedWrites;
+
   int acceptedRevocationCount;
   int confirmationCount;
   int batchCount;
@@ -87,13 +92,21 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
         Stream.generate(
                 () ->
                     new SharedPageService(
-                        channel.eventLoop(),
-                        maxCacheBytes,
-                        PAGES_PER_RELAY_SECOND,
-                        new SimpleMeterRegistry(),
-                        this))
+                        channel.eventLoop(), maxCacheBytes, PAGES_PER_RELAY_SECOND, meters, this))
             .limit(subscriberCount)
             .toList();
+  }
+
+  double countLapses() {
+    return meters.get("kiloshard.shared.page.lease.lapses").counter().count();
+  }
+
+  double countFailedAttempts(String reason) {
+    return meters
+        .get("kiloshard.shared.page.failed.attempts")
+        .tag("reason", reason)
+        .counter()
+        .count();
   }
 
   void assertRecovery() {
@@ -344,8 +357,24 @@ final class SharedPageSimulation extends PageSimulation implements SubscriberNet
       return this.<ChangeBatch>callPublisher(
               sink ->
                   publisher.handlePoll(
-                      subscription, poll, batch -> sink.accept(encodeAndDecode(batch))))
+                      subscription,
+                      poll,
+                      batch -> sink.accept(encodeAndDecode(filterPendingWrites(batch)))))
           .thenApply(this::applyDefect);
+    }
+
+    private ChangeBatch filterPendingWrites(ChangeBatch batch) {
+      if (omitsEndedWrites) {
+        return new ChangeBatch(
+            batch.changes(),
+            batch.leases(),
+            publisher.listPendingWrites(subscription),
+            batch.termId(),
+            batch.followsRevocation(),
+            batch.pollAgeNanos(),
+            batch.watchCount());
+      }
+      return batch;
     }
 
     private ChangeBatch applyDefect(ChangeBatch batch) {

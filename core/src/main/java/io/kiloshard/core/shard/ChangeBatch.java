@@ -64,6 +64,12 @@ public record ChangeBatch(
   /** The global indexes have begun or ceased to lack a commit of the shard to the partition. */
   public record IndexLag(int shardId, long partitionHash, boolean isLagging) implements Change {}
 
+  /**
+   * A lag of a whole shard has begun. Its lease reports that too, but only until the lag ends,
+   * which can precede the batch.
+   */
+  public record ShardLag() implements Change {}
+
   /** Follows the lags that had begun before the watch of an index arrived. */
   public record WatchConfirmation(long watchHash) implements Change {}
 
