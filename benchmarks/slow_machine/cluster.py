@@ -113,16 +113,19 @@ class Cluster:
         ]
         return [f"{seconds:.1f} s: {text}" for seconds, text in sorted(changes) if seconds >= 0]
 
-    def read_node_metrics(self, node: Json) -> Counter[str]:
+    def fetch_metrics(self, node: Json) -> str:
         url = urllib.parse.urlparse(self.status["urls"][0])
         credentials = base64.b64encode(f"{url.username}:{url.password}".encode()).decode()
         request = urllib.request.Request(
             f"http://{node['host']}:{node['http_port']}/metrics", headers={"Authorization": f"Basic {credentials}"}
         )
-        values: Counter[str] = Counter()
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30) as response:
-            for name, value in re.findall(r"^(\w+)(?:\{.*\})? (\S+)$", response.read().decode(), re.MULTILINE):
-                values[name] += int(float(value)) if name.endswith("_total") else 0
+            return str(response.read().decode())
+
+    def read_node_metrics(self, node: Json) -> Counter[str]:
+        values: Counter[str] = Counter()
+        for name, value in re.findall(r"^(\w+)(?:\{.*\})? (\S+)$", self.fetch_metrics(node), re.MULTILINE):
+            values[name] += int(float(value)) if name.endswith("_total") else 0
         return values
 
     def choose_slow_agent(self) -> str:
