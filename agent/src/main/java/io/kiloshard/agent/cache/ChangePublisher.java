@@ -4,6 +4,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.MoveAttempt;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -35,6 +36,9 @@ public final class ChangePublisher {
   final LeaseRevoker revoker;
   final LeaseWitness witness;
 
+  /** The overdue commits whose changes are unknown, so that all pages wait for them. */
+  final Counter overdueCommits;
+
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Map<Long, List<Subscription>> watchersByPartition = new HashMap<>();
   private final List<ShardPublisher> shards = new ArrayList<>();
@@ -56,6 +60,7 @@ public final class ChangePublisher {
     this.localCache = localCache;
     revoker = new LeaseRevoker(loop, connector, connectorLoop, subscriptions);
     witness = new LeaseWitness(loop, revoker::getTimeoutNanos);
+    overdueCommits = registry.counter("kiloshard.shared.page.overdue.commits");
     FunctionCounter.builder(
             "kiloshard.shared.page.revocations", revoker, LeaseRevoker::getRevocationCount)
         .register(registry);

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.concurrent.KeyedReadLimiter;
 import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;
@@ -49,7 +50,13 @@ final class ChangeSubscriber {
   /** {@code confirmation} completes once all publishers report the lags, or at a timeout. */
   private record IndexWatch(int tableSlot, CompletableFuture<Void> confirmation) {}
 
+  /** A lock on one table must not delay the queries of another. */
+  private record ShardTable(int shardId, int tableSlot) {}
+
   private static final long REFRESH_PERMIT_MILLIS = 500;
+
+  /** Outlasts a page, so that its repetition does not add to the queries in a shard's backlog. */
+  private static final long INDEX_QUERY_PERMIT_MILLIS = 5_000;
 
   final WitnessQuorum witnesses;
   final RevocationBackoff backoff;
@@ -57,6 +64,7 @@ final class ChangeSubscriber {
 
   private final BatchThrottle throttle;
   private final ReadLimiter refreshes;
+  private final KeyedReadLimiter<ShardTable> indexQueries;
 
   final EventLoop loop;
   final PageCache cache;
@@ -88,6 +96,7 @@ final class ChangeSubscriber {
       Runnable leaseListener) {
     this.loop = loop;
     refreshes = new ReadLimiter(loop, REFRESH_PERMIT_MILLIS);
+    indexQueries = new KeyedReadLimiter<>(loop, INDEX_QUERY_PERMIT_MILLIS);
     witnesses = new WitnessQuorum(loop, this::applyRevocation);
     backoff = new RevocationBackoff(loop.ticker().nanoTime());
     throttle = new BatchThrottle(loop.ticker().nanoTime());
@@ -107,6 +116,13 @@ final class ChangeSubscriber {
   /** After a failover, every listing of every agent queries the new primary. */
   <T> CompletableFuture<T> runRefresh(Supplier<CompletableFuture<T>> read) {
     return refreshes.runRead(ReadLimiter.computeLoopLimit(pollers.size()), read);
+  }
+
+  /** A slow shard lags for longer, so more pages need it. */
+  <T> CompletableFuture<T> runIndexQuery(
+      int shardId, int tableSlot, Supplier<CompletableFuture<T>> query) {
+    return indexQueries.runRead(
+        new ShardTable(shardId, tableSlot), ReadLimiter.computeLoopLimit(pollers.size()), query);
   }
 
   long getBatchCount() {

@@ -6,15 +6,12 @@ import io.kiloshard.agent.waits.WaitStatistics;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Execute;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
-import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.shard.WrittenRow;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -137,13 +134,24 @@ public final class CommitObserver {
   /** The same for a transaction. */
   public ReplyFence.Commit beginCommit(TransactionId id) {
     ObservedTransaction transaction = transactions.get(id);
-    if (transaction != null) {
-      recordCommitStart(transaction);
+    if (transaction == null) {
+      return publisher.beginCommit(new WrittenKeys());
     }
+    recordCommitStart(transaction);
     return publisher.beginCommit(
-        transaction != null && transaction.needsReplyFence()
-            ? transaction.keys
-            : new WrittenKeys());
+        transaction.needsReplyFence() ? transaction.keys : new WrittenKeys(),
+        () -> tryMarkChanges(id));
+  }
+
+  /** Treats an overdue commit like a prepared part, so that only its partitions' pages wait. */
+  private boolean tryMarkChanges(TransactionId id) {
+    ObservedTransaction transaction = transactions.get(id);
+    if (transaction == null || !transaction.hasOnlyUnmarkedChanges() || hasOutdatedPlan(transaction)) {
+      return false;
+    }
+    transaction.isSpannedTable = _ -> false;
+    addCommitMarks(transaction, transaction.isSpannedTable);
+    return true;
   }
 
   /**
@@ -316,7 +324,7 @@ public final class CommitObserver {
     transaction.keys.addKey(buckets, keyHash);
     transaction.changesCatalog |= write.changesCatalog();
     ShardReply clientReply = write.extractChanges(reply, cache.captures, transaction::addChange);
-    if (mayLockTables(request.call().statement())
+    if (write.mayLockTables()
         && (write.changesCatalog() || publisher.hasCachedRows())) {
       lockedTables
           .get()
@@ -328,15 +336,6 @@ public final class CommitObserver {
     } else {
       publisher.sendAfterDelivery(buckets, keyHash, clientReply, replySink);
     }
-  }
-
-  /**
-   * The lock that precedes a write to a reference table has that write's scope, and allows reads.
-   */
-  private static boolean mayLockTables(ShardStatement statement) {
-    return statement.access() == Access.DDL && !statement.isBookkeeping()
-        || statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES)
-            && WriteScope.EMPTY.equals(statement.writeScope());
   }
 
   /** Pages then query the shard, and so wait for the locks as they would without a cache. */

@@ -19,7 +19,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page from a global index. It replaces the entries of the shards that lag by queries of
@@ -33,12 +35,16 @@ final class IndexRead {
   /** Entries that ignore a condition help only if they are all of their partition. */
   private static final int CANDIDATE_LIMIT = 64;
 
+  private static final long SLOW_ENTRY_QUERY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(PageService.READ_TIMEOUT_MILLIS * 3 / 4);
+
   private final PageCache cache;
   private final PageSource source;
   private final PagePlan plan;
   private final ReadPage request;
   private final PageQueries queries;
   private final PageCall.IndexLookup lookup;
+  private final int tableSlot;
   private final PageQuery.Index index;
   private final List<Assignment> assignments;
 
@@ -48,13 +54,18 @@ final class IndexRead {
   /** The buckets of the shards that are queried instead of their entries, and have not replied. */
   private BucketSet awaitedBuckets = BucketSet.EMPTY;
 
+  /** When the query of the entries was sent. */
+  private @Nullable Long entryQueryNanos;
+
   IndexRead(
       PageCache cache,
       PageSource source,
       PagePlan plan,
       ReadPage request,
       PageQueries queries,
-      PageCall.IndexLookup lookup) {
+      PageCall.IndexLookup lookup,
+      int tableSlot) {
+    this.tableSlot = tableSlot;
     this.cache = cache;
     this.source = source;
     this.plan = plan;
@@ -65,7 +76,7 @@ final class IndexRead {
     assignments = request.group().getAssignments();
   }
 
-  CompletableFuture<RowBatch> readPage(int tableSlot) {
+  CompletableFuture<RowBatch> readPage() {
     // A pending write ends as a lag.
     return checkAdmission()
         .thenCompose(_ -> source.watchIndex(tableSlot, lookup.partitionHash()))
@@ -84,8 +95,17 @@ final class IndexRead {
             });
   }
 
-  BucketSet getAwaitedBuckets() {
-    return awaitedBuckets;
+  /**
+   * Returns the buckets for which the proxy should wait after a timeout. If the entries' query has
+   * taken most of the time, none is returned, since a repetition may take as long.
+   */
+  BucketSet findAwaitedBuckets() {
+    boolean isEntryQuerySlow =
+        entryQueryNanos != null
+            && cache.loop.ticker().nanoTime() - entryQueryNanos > SLOW_ENTRY_QUERY_NANOS;
+    return awaitedBuckets.isEmpty() && !isEntryQuerySlow
+        ? BucketSet.of(getEntryBucket())
+        : awaitedBuckets;
   }
 
   List<Integer> listQueriedShardIds() {
@@ -121,6 +141,7 @@ final class IndexRead {
                 Math.max(
                     request.rowCount() + 2,
                     index.coverage() == PageQuery.Coverage.CANDIDATES ? CANDIDATE_LIMIT : 0));
+    entryQueryNanos = cache.loop.ticker().nanoTime();
     int shardId = assignments.get(request.group().findIndex(getEntryBucket())).shardId();
     return queries
         .queryShard(
@@ -182,13 +203,18 @@ final class IndexRead {
   private CompletableFuture<RowBatch> queryStaleShard(int shardIndex, int limit) {
     Assignment shard = assignments.get(shardIndex);
     awaitedBuckets = awaitedBuckets.union(shard.buckets());
+    var call =
+        new ShardCall(
+            plan.limitStatement(request.call().query().statement(), limit),
+            request.call().parameters());
     CompletableFuture<RowBatch> rows =
-        queries.queryShard(
-            shard,
-            new ShardCall(
-                plan.limitStatement(request.call().query().statement(), limit),
-                request.call().parameters()),
-            source::dispatchUnordered);
+        source.runIndexQuery(
+            shard.shardId(),
+            tableSlot,
+            () ->
+                queries.isAnswered
+                    ? queries.refusePage(PageRead.DECLINED)
+                    : queries.queryShard(shard, call, source::dispatchUnordered));
     return rows.whenComplete((_, _) -> awaitedBuckets = awaitedBuckets.subtract(shard.buckets()));
   }
 

@@ -21,7 +21,7 @@ final class ObservedTransaction {
 
   final List<Change> changes = new ArrayList<>(2);
 
-  /** The pending writes of a two-phase commit in progress. */
+  /** The pending writes of a two-phase or overdue commit in progress. */
   final List<PendingWrites.Entry> commitMarks = new ArrayList<>(0);
 
   /** The pending writes that stand for its exclusive table locks. */
@@ -30,7 +30,7 @@ final class ObservedTransaction {
   /** The shard keys on which a statement can see its writes or take its locks. */
   final WrittenKeys keys = new WrittenKeys();
 
-  /** Null until a two-phase commit begins. Tests for a table that it wrote on several shards. */
+  /** Null until its commit has pending writes. Tests for a table that it wrote on several shards. */
   @Nullable Predicate<TableName> isSpannedTable;
 
   /** Whether it may have changed any row of the shard. */
@@ -47,6 +47,11 @@ final class ObservedTransaction {
   /** The marks of a two-phase commit make pages wait, so replies need not. */
   boolean needsReplyFence() {
     return isSpannedTable == null && (changesAnyTable || !changes.isEmpty());
+  }
+
+  /** Tests whether {@link #changes} are all that it does, and have no pending writes yet. */
+  boolean hasOnlyUnmarkedChanges() {
+    return isSpannedTable == null && !changesAnyTable && !changesCatalog;
   }
 
   /** Without a last step, as after a lost backend, its locks may have ended at any time. */

@@ -65,6 +65,16 @@ record ObservedWrite(
   }
 
   /**
+   * The lock that precedes a write to a reference table has that write's scope, and allows reads.
+   */
+  boolean mayLockTables() {
+    ShardStatement statement = request.call().statement();
+    return statement.access() == ShardStatement.Access.DDL && !statement.isBookkeeping()
+        || statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES)
+            && WriteScope.EMPTY.equals(statement.writeScope());
+  }
+
+  /**
    * Passes the changes that {@code reply} implies to {@code sink}, and returns the client's reply.
    */
   ShardReply extractChanges(ShardReply reply, RowCaptures captures, Consumer<Change> sink) {

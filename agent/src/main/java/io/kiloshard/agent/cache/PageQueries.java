@@ -37,6 +37,9 @@ final class PageQueries {
   /** The reply to the request if its rows fail. */
   @Nullable ShardReply refusal;
 
+  /** Set at the request's timeout, after which nothing waits for its rows. */
+  boolean isAnswered;
+
   boolean isFirstRound = true;
   int queryCount;
   int fetchedRowCount;

@@ -58,9 +58,6 @@ final class PageRead {
   /** Whether a {@link DeepPage} has proved that, whichever commits its queries have reported. */
   private boolean hasOrderedCommits;
 
-  /** Set at the request's timeout, after which nothing waits for its rows. */
-  boolean isAnswered;
-
   private @Nullable IndexRead indexRead;
   private @Nullable DeepPage deepPage;
 
@@ -79,10 +76,14 @@ final class PageRead {
     return queries.queryCount;
   }
 
+  void markAnswered() {
+    queries.isAnswered = true;
+  }
+
   /** Names the slow shards, so that the proxy waits for those and queries no other. */
   ShardReply createTimeoutReply() {
     if (indexRead != null) {
-      return new ShardReply.PageDeclined(indexRead.getAwaitedBuckets());
+      return new ShardReply.PageDeclined(indexRead.findAwaitedBuckets());
     }
     if (deepPage != null) {
       return new ShardReply.PageDeclined(deepPage.getStaleBuckets());
@@ -155,8 +156,8 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readIndex(PageCall.IndexLookup lookup) {
-    indexRead = new IndexRead(cache, source, plan, request, queries, lookup);
-    return indexRead.readPage(getTableSlot());
+    indexRead = new IndexRead(cache, source, plan, request, queries, lookup, getTableSlot());
+    return indexRead.readPage();
   }
 
   /** The proxy's own comparison of an age has the round trip as its margin of error. */
@@ -328,7 +329,7 @@ final class PageRead {
           () -> {
             awaitsRefillPermit = false;
             hasRefillPermit = true;
-            return isAnswered ? queries.refusePage(DECLINED) : readAfterPendingWrites(lookup);
+            return queries.isAnswered ? queries.refusePage(DECLINED) : readAfterPendingWrites(lookup);
           });
     }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));

@@ -21,7 +21,7 @@ public final class PageService {
    * A slower page may wait for a lock, which only the client's own statement shows to the deadlock
    * detector.
    */
-  private static final long READ_TIMEOUT_MILLIS = 2_000;
+  static final long READ_TIMEOUT_MILLIS = 2_000;
 
   private final EventLoop loop;
   private final PageCache cache;
@@ -73,7 +73,7 @@ public final class PageService {
     }
     page.thenAccept(
         reply -> {
-          read.isAnswered = true;
+          read.markAnswered();
           requestedShards.increment(request.group().getAssignments().size());
           shardQueries.increment(read.getQueryCount());
           replySink.accept(reply);

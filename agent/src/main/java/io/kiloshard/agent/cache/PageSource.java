@@ -51,6 +51,12 @@ public interface PageSource {
     return read.get();
   }
 
+  /** Runs a query that replaces one shard's index entries, possibly after others to that shard. */
+  default <T> CompletableFuture<T> runIndexQuery(
+      int shardId, int tableSlot, Supplier<CompletableFuture<T>> query) {
+    return query.get();
+  }
+
   /** Tests, on any thread, whether a row that no page needs is likely to cost a read from disk. */
   default boolean isDiskBound() {
     return false;

@@ -20,14 +20,10 @@ final class PendingWrites {
   /**
    * A write that is pending for longer may have lost its proxy, which only its shard can detect.
    */
-  private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_TIMEOUT_MILLIS = 50;
 
-  private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** Under load, ordinary commits exceed the least timeout, and their queries add to the load. */
-  private static final int TIMEOUT_PER_MEAN_DURATION = 5;
-
-  private static final int DURATION_SAMPLE_COUNT = 64;
+  /** Leaves half of a page's time for the query. */
+  private static final long MAX_TIMEOUT_MILLIS = 1_000;
 
   private static final long MAX_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int PARTITION_SLOT_COUNT = 4093;
@@ -62,9 +58,9 @@ final class PendingWrites {
     void remove() {
       entries.remove(this);
       isPending = false;
-      if (write.partitionHash() != null) {
-        long durationNanos = Math.min(loop.ticker().nanoTime() - startNanos, getTimeoutNanos());
-        meanDurationNanos += (durationNanos - meanDurationNanos) / DURATION_SAMPLE_COUNT;
+      // The other marks of one table can be locks, which last as long as their transactions.
+      if (write.partitionHash() != null || write.tableSlot() == Invalidations.ALL_TABLES) {
+        timeout.recordDuration(startNanos, loop.ticker().nanoTime());
       }
       if (write.spansShards()) {
         recordCrossShardWrite(write.tableSlot(), write.partitionHash());
@@ -82,9 +78,10 @@ final class PendingWrites {
     private CompletableFuture<Void> awaitEndOrTimeout() {
       if (endOrTimeout == null) {
         var future = new CompletableFuture<Void>();
+        long nowNanos = loop.ticker().nanoTime();
         loop.schedule(
             () -> future.complete(null),
-            startNanos + getTimeoutNanos() - loop.ticker().nanoTime(),
+            startNanos + timeout.computeTimeoutNanos(nowNanos) - nowNanos,
             TimeUnit.NANOSECONDS);
         endOrTimeout = future;
       }
@@ -103,8 +100,8 @@ final class PendingWrites {
 
   private final long[] partitionEndNanos = new long[PARTITION_SLOT_COUNT];
 
-  /** The moving average of the time for which a commit of one partition is pending. */
-  private long meanDurationNanos;
+  private final AdaptiveTimeout timeout =
+      new AdaptiveTimeout(MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
 
   PendingWrites(EventLoop loop) {
     this.loop = loop;
@@ -186,11 +183,6 @@ final class PendingWrites {
                 nowNanos - tableEndNanos[tableSlot],
                 nowNanos - partitionEndNanos[getPartitionSlot(partitionHash)]);
     return Math.min(ageNanos, nowNanos - tableEndNanos[Invalidations.ALL_TABLES]);
-  }
-
-  private long getTimeoutNanos() {
-    return Math.clamp(
-        TIMEOUT_PER_MEAN_DURATION * meanDurationNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   }
 
   private void recordCrossShardWrite(int tableSlot, @Nullable Long partitionHash) {

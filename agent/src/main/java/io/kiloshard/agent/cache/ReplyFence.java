@@ -32,8 +32,16 @@ public final class ReplyFence {
    */
   private static final long BATCH_TIMEOUT_MILLIS = 1_000;
 
+  private static final long MAX_BATCH_TIMEOUT_MILLIS = 3_000;
+
+  /** Both follow the commits of batches, whose duration shows the shard's speed and no lock. */
+  private final AdaptiveTimeout commitTimeout =
+      new AdaptiveTimeout(COMMIT_TIMEOUT_MILLIS, BATCH_TIMEOUT_MILLIS);
+
+  private final AdaptiveTimeout batchTimeout =
+      new AdaptiveTimeout(BATCH_TIMEOUT_MILLIS, MAX_BATCH_TIMEOUT_MILLIS);
+
   private final EventLoop loop;
-  private final Function<BucketSet, Runnable> overdueCommitMarker;
   private final List<Commit> commits = new ArrayList<>();
   private final Map<Long, CompletableFuture<Void>> deliveriesByKey = new HashMap<>();
 
@@ -49,17 +57,25 @@ public final class ReplyFence {
   /** Writes that PostgreSQL may already show, although the agent has not published them. */
   public final class Commit {
     private final WrittenKeys keys;
-    private final long deadlineNanos;
+    private final boolean isBatch;
+    private final Function<BucketSet, Runnable> overdueMarker;
+    private final long startNanos = loop.ticker().nanoTime();
     private @Nullable CompletableFuture<Void> publication;
     private @Nullable Runnable markRemoval;
 
-    private Commit(WrittenKeys keys, long timeoutMillis) {
-      deadlineNanos = loop.ticker().nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    private Commit(WrittenKeys keys, boolean isBatch, Function<BucketSet, Runnable> overdueMarker) {
       this.keys = keys;
+      this.isBatch = isBatch;
+      this.overdueMarker = overdueMarker;
     }
 
     /** Must be called once the {@link CommitObserver} has the outcome of every write. */
     public void finish() {
+      if (isBatch) {
+        long nowNanos = loop.ticker().nanoTime();
+        commitTimeout.recordDuration(startNanos, nowNanos);
+        batchTimeout.recordDuration(startNanos, nowNanos);
+      }
       if (markRemoval != null) {
         markRemoval.run();
       }
@@ -82,16 +98,14 @@ public final class ReplyFence {
     }
   }
 
-  /**
-   * {@code overdueCommitMarker} publishes a pending write, and returns the action that removes it.
-   */
-  ReplyFence(EventLoop loop, Function<BucketSet, Runnable> overdueCommitMarker) {
+  ReplyFence(EventLoop loop) {
     this.loop = loop;
-    this.overdueCommitMarker = overdueCommitMarker;
   }
 
-  Commit beginCommit(WrittenKeys keys, boolean isBatch) {
-    var commit = new Commit(keys, isBatch ? BATCH_TIMEOUT_MILLIS : COMMIT_TIMEOUT_MILLIS);
+  /** {@code overdueMarker} publishes pending writes, and returns the action that removes them. */
+  Commit beginCommit(
+      WrittenKeys keys, boolean isBatch, Function<BucketSet, Runnable> overdueMarker) {
+    var commit = new Commit(keys, isBatch, overdueMarker);
     if (!keys.getBuckets().isEmpty()) {
       commits.add(commit);
     }
@@ -164,10 +178,11 @@ public final class ReplyFence {
       if (commit.publication == null || commit.publication.isDone()) {
         continue;
       }
-      if (commit.deadlineNanos - nowNanos > 0) {
+      AdaptiveTimeout timeout = commit.isBatch ? batchTimeout : commitTimeout;
+      if (nowNanos - commit.startNanos < timeout.computeTimeoutNanos(nowNanos)) {
         scheduleCheck();
       } else {
-        commit.markRemoval = overdueCommitMarker.apply(commit.keys.getBuckets());
+        commit.markRemoval = commit.overdueMarker.apply(commit.keys.getBuckets());
         commit.releaseReplies();
       }
     }

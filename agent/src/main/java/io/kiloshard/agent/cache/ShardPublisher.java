@@ -67,7 +67,7 @@ public final class ShardPublisher {
       BooleanSupplier grantsLeases) {
     indexBacklog = new IndexBacklog(this, publisher, shardId, schemaVersion, indexedTables);
     this.publisher = publisher;
-    fence = new ReplyFence(publisher.loop, this::markOverdueCommit);
+    fence = new ReplyFence(publisher.loop);
     commitStarts = new CommitStarts(publisher.loop.ticker().nanoTime());
     commitEnds = new CommitStarts(publisher.loop.ticker().nanoTime());
     this.shardId = shardId;
@@ -180,11 +180,28 @@ public final class ShardPublisher {
   }
 
   ReplyFence.Commit beginCommit(WrittenKeys keys) {
-    return fence.beginCommit(keys, /* isBatch= */ false);
+    return beginCommit(keys, () -> false);
+  }
+
+  /**
+   * {@code changeMarker} runs if the commit is overdue. It adds a pending write for each change,
+   * and removes those at the commit's end, or returns false if the changes are unknown.
+   */
+  ReplyFence.Commit beginCommit(WrittenKeys keys, BooleanSupplier changeMarker) {
+    return fence.beginCommit(
+        keys,
+        /* isBatch= */ false,
+        buckets -> {
+          if (!changeMarker.getAsBoolean()) {
+            return markOverdueCommit(buckets);
+          }
+          delayReplies(buckets, awaitPendingWrites());
+          return () -> {};
+        });
   }
 
   ReplyFence.Commit beginBatch(WrittenKeys keys) {
-    return fence.beginCommit(keys, /* isBatch= */ true);
+    return fence.beginCommit(keys, /* isBatch= */ true, this::markOverdueCommit);
   }
 
   boolean hasCachedRows() {
@@ -241,6 +258,7 @@ public final class ShardPublisher {
         addPendingWrite(
             buckets.intersect(findReachableBuckets()), Invalidations.ALL_TABLES, null, false);
     delayReplies(buckets, awaitPendingWrites());
+    publisher.overdueCommits.increment();
     overdueCommitCount++;
     return () -> {
       overdueCommitCount--;

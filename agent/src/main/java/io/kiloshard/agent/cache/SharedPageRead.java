@@ -231,6 +231,12 @@ final class SharedPageRead implements PageSource {
   }
 
   @Override
+  public <T> CompletableFuture<T> runIndexQuery(
+      int shardId, int tableSlot, Supplier<CompletableFuture<T>> query) {
+    return subscriber.runIndexQuery(shardId, tableSlot, query);
+  }
+
+  @Override
   public ListingPolicy getListingPolicy() {
     return ListingPolicy.createShared(assignments.size(), subscriber.countPublishers());
   }

@@ -19,6 +19,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.proxy.transport.ShardClient;
 import io.kiloshard.proxy.transport.RoutingIndex;
 import java.util.List;
 import java.util.Objects;
@@ -149,16 +150,29 @@ public final class AgentPageReader {
                 .appendSql(" LIMIT 0")
                 .withEffects(query.effects().withoutFlag(Effects.Flag.SCANS_ROWS)),
             call.parameters());
+    ShardClient client = dispatcher.getClient();
+    PageProbes probes = client.getService(PageProbes.class, _ -> new PageProbes());
     BucketSet probedBuckets =
         PageProbes.selectBuckets(
-            view.getRouting().assignBuckets(unavailableBuckets),
-            dispatcher.getClient()::isResponsive,
+            probes.omitAnsweredShards(
+                view.getRouting().assignBuckets(unavailableBuckets),
+                query.sql(),
+                startNanos,
+                Environment.getNanos()),
+            client::isResponsive,
             Environment.getRandom());
-    return Futures.discardValue(
-        dispatcher
-            .getClient()
-            .getPageLimits()
-            .runPageProbe(() -> Scatter.run(view, dispatcher, probedBuckets, _ -> probe)));
+    if (probedBuckets.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    return client
+        .getPageLimits()
+        .runPageProbe(() -> Scatter.run(view, dispatcher, probedBuckets, _ -> probe))
+        .thenAccept(
+            results ->
+                results.forEach(
+                    result ->
+                        probes.recordSuccess(
+                            result.shardId(), query.sql(), Environment.getNanos())));
   }
 
   /** A rejected attempt returns no further rows, which ends its merge. */

@@ -287,8 +287,8 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
-    return getClient().getPageLimits().runPageFallback(read);
+  public <T> CompletableFuture<T> runPageFallback(String sql, Supplier<CompletableFuture<T>> read) {
+    return getClient().getPageLimits().runPageFallback(getTransaction() == null ? sql : null, read);
   }
 
   /** A page request to an agent carries neither a transaction nor start times. */

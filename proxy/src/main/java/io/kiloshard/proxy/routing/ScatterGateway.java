@@ -47,8 +47,8 @@ public interface ScatterGateway {
     return this;
   }
 
-  /** Runs the replacement of a page that agents have not returned, possibly after others. */
-  <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read);
+  /** Runs the replacement of a page of {@code sql} that agents have not returned, possibly after others. */
+  <T> CompletableFuture<T> runPageFallback(String sql, Supplier<CompletableFuture<T>> read);
 
   /**
    * Runs a statement on each owner of the buckets. The results cover each bucket exactly once, and

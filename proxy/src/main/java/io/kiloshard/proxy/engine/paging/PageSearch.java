@@ -77,7 +77,7 @@ final class PageSearch {
                 page.isPresent()
                     ? CompletableFuture.completedFuture(page)
                     : isShallow(range)
-                        ? gateway.runPageFallback(() -> searchShards(buckets))
+                        ? gateway.runPageFallback(statements.getSql(), () -> searchShards(buckets))
                         : searchShards(buckets));
   }
 

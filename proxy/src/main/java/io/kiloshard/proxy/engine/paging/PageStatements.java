@@ -56,6 +56,10 @@ final class PageStatements {
     }
   }
 
+  String getSql() {
+    return query.sql();
+  }
+
   PageCalls getPageCalls() {
     return pageCalls;
   }

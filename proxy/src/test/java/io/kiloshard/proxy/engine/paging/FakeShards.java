@@ -69,7 +69,7 @@ final class FakeShards implements ScatterGateway {
   }
 
   @Override
-  public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
+  public <T> CompletableFuture<T> runPageFallback(String sql, Supplier<CompletableFuture<T>> read) {
     return read.get();
   }
 
