@@ -37,6 +37,9 @@ final class PageIsolationSimulation {
   private boolean isDecided;
   int acceptedPageCount;
 
+  /** Whether key 6 is written by a transaction on one shard instead. */
+  boolean hasLocalTransactions;
+
   PageIsolationSimulation(PageSimulation simulation) {
     this.simulation = simulation;
     simulation.queryFence = this::passFences;
@@ -51,7 +54,7 @@ final class PageIsolationSimulation {
     simulation.channel.advanceTimeBy(1, TimeUnit.MICROSECONDS);
     switch (simulation.random.nextInt(40)) {
       case 0 -> startTransaction();
-      case 1 -> startAutocommitWrite();
+      case 1 -> startSingleKeyWrite();
       case 2, 3 -> readSingleKey();
       case 4, 5, 6 -> readPage();
       case 7 -> inquireDecision();
@@ -119,42 +122,52 @@ final class PageIsolationSimulation {
     }
   }
 
-  private void startAutocommitWrite() {
+  private void startSingleKeyWrite() {
     if (!admitsWrite(SINGLE_KEY) || !keysInFlight.add(SINGLE_KEY)) {
       return;
     }
     long value = ++lastValue;
-    ReplyFence.Commit commit =
-        simulation.observers.get(getShardId(SINGLE_KEY)).beginCommit(getBuckets(SINGLE_KEY));
-    startWrite(
-        SINGLE_KEY,
-        value,
-        null,
-        reply ->
-            simulation
-                .awaitEvent()
-                .thenCompose(
-                    _ -> {
-                      simulation.commitRow(SINGLE_KEY, value);
-                      return simulation.awaitEvent();
-                    })
-                .thenCompose(
-                    _ -> {
-                      // A paused backend reports its commit long after that is visible.
-                      if (simulation.random.nextInt(4) == 0) {
-                        readSingleKey();
-                        simulation.advanceTime(300);
-                        readPage();
-                      }
-                      return simulation.awaitEvent();
-                    })
-                .thenRun(
-                    () -> {
-                      reply.run();
-                      commit.finish();
-                      simulation.runningWrites.remove(getBuckets(SINGLE_KEY));
-                      keysInFlight.remove(SINGLE_KEY);
-                    }));
+    CommitObserver observer = simulation.observers.get(getShardId(SINGLE_KEY));
+    if (hasLocalTransactions) {
+      var transaction =
+          new ShardRequest.Participation(
+              new TransactionId(3, value), Isolation.READ_COMMITTED, true, 1);
+      startWrite(SINGLE_KEY, value, transaction, Runnable::run);
+      commitSingleKey(
+          value,
+          observer.beginCommit(transaction.id()),
+          () -> observer.endTransaction(transaction.id(), true));
+    } else {
+      ReplyFence.Commit commit = observer.beginCommit(getBuckets(SINGLE_KEY));
+      startWrite(SINGLE_KEY, value, null, reply -> commitSingleKey(value, commit, reply));
+    }
+  }
+
+  private void commitSingleKey(long value, ReplyFence.Commit commit, Runnable observeEnd) {
+    simulation
+        .awaitEvent()
+        .thenCompose(
+            _ -> {
+              simulation.commitRow(SINGLE_KEY, value);
+              return simulation.awaitEvent();
+            })
+        .thenCompose(
+            _ -> {
+              // A paused backend reports its commit long after that is visible.
+              if (simulation.random.nextInt(4) == 0) {
+                readSingleKey();
+                simulation.advanceTime(300);
+                readPage();
+              }
+              return simulation.awaitEvent();
+            })
+        .thenRun(
+            () -> {
+              observeEnd.run();
+              commit.finish();
+              simulation.runningWrites.remove(getBuckets(SINGLE_KEY));
+              keysInFlight.remove(SINGLE_KEY);
+            });
   }
 
   private void startWrite(

@@ -37,6 +37,21 @@ class PageIsolationTest {
     runSimulation(isolation, simulation, simulation::runRandomFault);
   }
 
+  @Property(tries = 600, seed = "1")
+  void pagesAreMonotonicBesideOverdueTransactions(@ForAll long seed) {
+    var random = new Random(seed);
+    int shardCount = 2 + random.nextInt(3);
+    var simulation =
+        new SharedPageSimulation(
+            random, 1 + random.nextInt(2), shardCount, shardCount, chooseCacheBytes(random), 0);
+    var isolation = new PageIsolationSimulation(simulation);
+    isolation.hasLocalTransactions = true;
+    if (random.nextInt(3) == 0) {
+      simulation.createIndex(PageQuery.Coverage.ROWS);
+    }
+    runSimulation(isolation, simulation, simulation::runRandomFault);
+  }
+
   /** The smaller cache holds one listing, so that a read of another evicts it. */
   private static int chooseCacheBytes(Random random) {
     return random.nextBoolean() ? 1_500 : 1 << 20;

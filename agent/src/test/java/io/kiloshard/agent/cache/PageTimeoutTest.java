@@ -3,8 +3,11 @@ package io.kiloshard.agent.cache;
 import static io.kiloshard.agent.cache.PageSimulation.NO_CURSOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.concurrent.ReadLimiter;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.pgwire.value.PartitionHashes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -21,6 +24,57 @@ class PageTimeoutTest {
 
   @Example
   void indexedPageNamesOnlyTheLaggingShardThatHasNotReplied() {
+    createIndexWithLags();
+
+    assertThat(readUntilTimeout(shardId -> shardId == SLOW_SHARD_ID))
+        .containsExactly(createSlowShardReply());
+    assertThat(simulation.queriedShardIds).contains(2);
+  }
+
+  @Example
+  void laggingShardGetsALimitedNumberOfQueriesAndNoneOfAnAnsweredPage() {
+    createIndexWithLags();
+    int limit = ReadLimiter.computeLoopLimit(simulation.publishers.size());
+    holdQueries(shardId -> shardId == SLOW_SHARD_ID);
+    for (int index = 0; index < 2 * limit; index++) {
+      simulation.startRead(0, NO_CURSOR, 20);
+    }
+    runUntilTimeout();
+    assertThat(heldQueries).hasSize(limit);
+    assertThat(simulation.refusedReadCount).isEqualTo(2 * limit);
+
+    List.copyOf(heldQueries).forEach(Runnable::run);
+    simulation.runAllEvents();
+
+    assertThat(heldQueries).hasSize(limit);
+  }
+
+  @Example
+  void slowQueryOfTheEntriesIsLeftToTheProxy() {
+    createIndexWithLags();
+
+    assertThat(readUntilTimeout(_ -> true)).containsExactly(PageRead.DECLINED);
+  }
+
+  @Example
+  void indexedPageThatHasMostlyWaitedForAPendingWriteIsRequestedAgain() {
+    createIndexWithLags();
+    ShardPublisher shard = simulation.shardPublishers.get(SLOW_SHARD_ID);
+    BucketSet buckets = simulation.moves.findOwnedBuckets(SLOW_SHARD_ID);
+    PendingWrites.Entry slow = shard.addPendingWrite(buckets, Invalidations.ALL_TABLES, null, false);
+    simulation.runAllEvents();
+    simulation.advanceTime(400);
+    shard.removePendingWrite(slow);
+    shard.addPendingWrite(buckets, Invalidations.ALL_TABLES, null, false);
+    simulation.runAllEvents();
+
+    assertThat(readUntilTimeout(_ -> true))
+        .containsExactly(
+            new ShardReply.PageDeclined(
+                BucketSet.of(PartitionHashes.getEntryBucket(PageMessages.hashPartition(0)))));
+  }
+
+  private void createIndexWithLags() {
     simulation.createIndex(PageQuery.Coverage.ROWS);
     for (int round = 0; round < 9; round++) {
       simulation.countQueriesOfRead(0, NO_CURSOR);
@@ -34,10 +88,6 @@ class PageTimeoutTest {
       simulation.startWrite(key, false, false);
       simulation.runAllEvents();
     }
-
-    assertThat(readUntilTimeout(shardId -> shardId == SLOW_SHARD_ID))
-        .containsExactly(createSlowShardReply());
-    assertThat(simulation.queriedShardIds).contains(2);
   }
 
   @Example
@@ -96,6 +146,14 @@ class PageTimeoutTest {
   }
 
   private List<ShardReply> readUntilTimeout(IntPredicate isSlowShard) {
+    holdQueries(isSlowShard);
+    var replies = new ArrayList<ShardReply>();
+    simulation.readPage(simulation.createPageRequest(0, NO_CURSOR, 20), replies::add);
+    runUntilTimeout();
+    return replies;
+  }
+
+  private void holdQueries(IntPredicate isSlowShard) {
     simulation.queryFence =
         (request, query) -> {
           if (isSlowShard.test(request.shardId())) {
@@ -104,13 +162,13 @@ class PageTimeoutTest {
             query.run();
           }
         };
-    var replies = new ArrayList<ShardReply>();
-    simulation.readPage(simulation.createPageRequest(0, NO_CURSOR, 20), replies::add);
+  }
+
+  private void runUntilTimeout() {
     for (int step = 0; step < 25; step++) {
       simulation.runAllEvents();
       simulation.advanceTime(100);
     }
-    return replies;
   }
 
   private ShardReply createSlowShardReply() {

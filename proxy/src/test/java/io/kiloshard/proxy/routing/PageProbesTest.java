@@ -30,6 +30,21 @@ class PageProbesTest {
     assertThat(allProbed.size()).isEqualTo(64);
   }
 
+  @Test
+  void omitsAShardOnlyIfItHasAnsweredTheSameProbeDuringALongAttempt() {
+    long secondNanos = 1_000_000_000;
+    List<Assignment> shards = createShards(3);
+    var probes = new PageProbes();
+    probes.recordSuccess(0, "page", secondNanos - 1);
+    probes.recordSuccess(1, "page", secondNanos + 1);
+    probes.recordSuccess(2, "other page", secondNanos + 1);
+
+    assertThat(probes.omitAnsweredShards(shards, "page", secondNanos, 2 * secondNanos))
+        .containsExactly(shards.get(0), shards.get(2));
+    assertThat(probes.omitAnsweredShards(shards, "page", secondNanos, secondNanos + 2))
+        .isEqualTo(shards);
+  }
+
   private static List<Assignment> createShards(int count) {
     return IntStream.range(0, count).mapToObj(id -> new Assignment(id, BucketSet.of(id))).toList();
   }
