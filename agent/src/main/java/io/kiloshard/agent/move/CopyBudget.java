@@ -20,6 +20,12 @@ final class CopyBudget {
   /** A statement that takes longer than this has waited for a lock, a connection or the disk. */
   static final long MAX_BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** The least that an agent divides among the moves that relieve an overloaded source. */
+  private static final double RELIEF_STREAM_COUNT = 1;
+
+  /** The target of such a move is healthy, so one import gets only part of that minimum. */
+  private static final double MAX_RELIEF_IMPORT_SHARE = 0.5;
+
   /** The target utilization of a host whose shards own no bucket yet. */
   private static final double EMPTY_HOST_UTILIZATION = 0.95;
 
@@ -66,6 +72,18 @@ final class CopyBudget {
   /** Returns the streams that such a host's imports get even while its few clients are delayed. */
   static double computeMinImportStreamCount(double arrivingShare) {
     return MIN_STREAM_COUNT + (1 - MIN_STREAM_COUNT) * arrivingShare;
+  }
+
+  /** Returns one export's share of an agent's {@code streamCount}. */
+  static double computeExportShare(double streamCount, int exportCount, boolean isRelief) {
+    return Math.max(streamCount, isRelief ? RELIEF_STREAM_COUNT : 0) / Math.max(1, exportCount);
+  }
+
+  /** Returns one import's share of an agent's {@code streamCount}. */
+  static double computeImportShare(double streamCount, int importCount, boolean isRelief) {
+    int divisor = Math.max(1, importCount);
+    double reliefShare = Math.min(RELIEF_STREAM_COUNT / divisor, MAX_RELIEF_IMPORT_SHARE);
+    return Math.max(streamCount / divisor, isRelief ? reliefShare : 0);
   }
 
   synchronized double getStreamCount() {

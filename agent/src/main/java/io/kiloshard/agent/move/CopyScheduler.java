@@ -19,7 +19,7 @@ import java.util.function.ToIntFunction;
 final class CopyScheduler {
   private static final long ADMISSION_POLL_MILLIS = 25;
 
-  // Moves must finish on an overloaded shard too, because they are what relieves it.
+  // Moves must finish beside a lasting backlog too.
   private static final long MAX_ADMISSION_DELAY_MILLIS = 10_000;
   private static final long MAX_STEP_DELAY_MILLIS = 500;
 
@@ -68,8 +68,10 @@ final class CopyScheduler {
     return (double) importedCount / (ownedCount + importedCount);
   }
 
-  void waitForAdmission(ShardRuntime source) throws InterruptedException {
-    yieldToClients(source, MAX_ADMISSION_DELAY_MILLIS);
+  void waitForAdmission(ShardRuntime source, boolean isRelief) throws InterruptedException {
+    if (!isRelief) {
+      yieldToClients(source, MAX_ADMISSION_DELAY_MILLIS);
+    }
     admissionLock.lockInterruptibly();
     try {
       while (!budget.tryStartAttempt(sumOverShards(ShardMoves::countCopyingExports))) {
@@ -100,19 +102,23 @@ final class CopyScheduler {
     }
   }
 
-  double getStreamsPerExport() {
-    return budget.getStreamCount() / Math.max(1, sumOverShards(ShardMoves::countCopyingExports));
+  double getStreamsPerExport(boolean isRelief) {
+    return CopyBudget.computeExportShare(
+        budget.getStreamCount(), sumOverShards(ShardMoves::countCopyingExports), isRelief);
   }
 
   double getBaselineLateShare() {
     return latencyLimit.getBaselineLateShare();
   }
 
-  double getStreamsPerImport(double sourceLateShare) {
+  double getStreamsPerImport(double sourceLateShare, boolean isRelief) {
     latencyLimit.adoptBaseline(sourceLateShare);
-    return Math.max(
-            budget.getStreamCount(), CopyBudget.computeMinImportStreamCount(computeArrivingShare()))
-        / Math.max(1, sumOverShards(ShardMoves::countImports));
+    return CopyBudget.computeImportShare(
+        Math.max(
+            budget.getStreamCount(),
+            CopyBudget.computeMinImportStreamCount(computeArrivingShare())),
+        sumOverShards(ShardMoves::countImports),
+        isRelief && agent.listShards().stream().noneMatch(AgentLoad::isOverloaded));
   }
 
   private int sumOverShards(ToIntFunction<ShardMoves> counter) {

@@ -5,6 +5,7 @@ import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.concurrent.Environment;
@@ -67,10 +68,22 @@ final class Export {
     copier = new SnapshotCopier(runtime, attempt.buckets(), shares);
   }
 
+  /**
+   * Tests whether the move takes load from an overloaded host. Yielding to its clients would only
+   * prolong the overload, so such a move has a guaranteed share. See journal/move-throttle.md.
+   */
+  private boolean isRelief() {
+    return AgentLoad.isOverloaded(runtime) && !peers.isOnThisHost(attempt.targetShardId());
+  }
+
   private StreamShares.Sample sampleShares() throws InterruptedException {
-    CopyScheduler.yieldToClients(runtime);
-    double sourceCount = scheduler.getStreamsPerExport();
-    double targetCount = peers.fetchStreamCount(attempt, scheduler.getBaselineLateShare());
+    boolean isRelief = isRelief();
+    if (!isRelief) {
+      CopyScheduler.yieldToClients(runtime);
+    }
+    double sourceCount = scheduler.getStreamsPerExport(isRelief);
+    double targetCount =
+        peers.fetchStreamCount(attempt, scheduler.getBaselineLateShare(), isRelief);
     // On one host, the target's inserts can delay the source's clients.
     return new StreamShares.Sample(
         sourceCount,
@@ -118,7 +131,7 @@ final class Export {
   void moveBuckets() throws SQLException, InterruptedException, ExecutionException {
     setInterruptible(true);
     beginWait("other moves or client statements use the source's capacity");
-    scheduler.waitForAdmission(runtime);
+    scheduler.waitForAdmission(runtime, isRelief());
     Catalog initialCatalog = runtime.getCatalog();
     long baseVersion = initialCatalog.getRowHistory().baseVersion();
     beginWait(

@@ -34,8 +34,11 @@ final class MovePeers {
 
   record BeginImport(MoveAttempt attempt, long baseVersion, RoutingTable routingTable) {}
 
-  /** Has the share of the source's statements that were late before its moves. */
-  record GetStreamCount(double baselineLateShare) {}
+  /**
+   * @param baselineLateShare the share of the source's statements that were late before its moves
+   * @param isRelief whether the move takes load from an overloaded host
+   */
+  record GetStreamCount(double baselineLateShare, boolean isRelief) {}
 
   record CheckImport(MoveAttempt attempt, long batchCount) {}
 
@@ -66,11 +69,11 @@ final class MovePeers {
   }
 
   /** Returns the copy streams that the target's host allows each import. */
-  double fetchStreamCount(MoveAttempt attempt, double baselineLateShare) {
+  double fetchStreamCount(MoveAttempt attempt, double baselineLateShare, boolean isRelief) {
     return callAgent(
         attempt.targetShardId(),
         GET_STREAM_COUNT,
-        new GetStreamCount(baselineLateShare),
+        new GetStreamCount(baselineLateShare, isRelief),
         Double.class,
         TIMEOUT);
   }

@@ -80,9 +80,12 @@ public final class ShardMoves {
         .registerMethod(
             MovePeers.GET_STREAM_COUNT,
             MovePeers.GetStreamCount.class,
-            request -> scheduler.getStreamsPerImport(request.baselineLateShare()))
+            request ->
+                scheduler.getStreamsPerImport(request.baselineLateShare(), request.isRelief()))
         .registerMethod(
-            PlacementPlan.STREAM_COUNT_METHOD, Empty.class, _ -> scheduler.getStreamsPerExport())
+            PlacementPlan.STREAM_COUNT_METHOD,
+            Empty.class,
+            _ -> scheduler.getStreamsPerExport(/* isRelief= */ false))
         .registerMethod(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,

@@ -28,11 +28,18 @@ public final class ShardMetrics {
   /** A histogram update costs about as much as the rest of a statement's metrics together. */
   private static final int LATENCY_SAMPLE_INTERVAL = 16;
 
+  /**
+   * This many cached pages or changes cost as much as a statement. See
+   * journal/placement-by-load.md.
+   */
+  private static final int CACHE_REQUESTS_PER_STATEMENT = 4;
+
   private record WaitCounters(Counter count, Counter seconds) {}
 
   private final Map<WaitReason, WaitCounters> waitCounters = new EnumMap<>(WaitReason.class);
   private final Counter statements;
   private final Counter lateStatements;
+  private final RecentLateShare recentLateShare = new RecentLateShare();
   private final Timer sampledLatency;
   private long latencyCount;
   private final long targetLatencyNanos;
@@ -69,9 +76,16 @@ public final class ShardMetrics {
     if (latencyCount++ % LATENCY_SAMPLE_INTERVAL == 0) {
       sampledLatency.record(latencyNanos, TimeUnit.NANOSECONDS);
     }
-    if (latencyNanos > targetLatencyNanos) {
+    boolean isLate = latencyNanos > targetLatencyNanos;
+    recentLateShare.recordStatement(isLate);
+    if (isLate) {
       lateStatements.increment();
     }
+  }
+
+  /** Tests whether many of the recent statements were late. Any thread may call it. */
+  public boolean isOverloaded() {
+    return recentLateShare.isOverloaded();
   }
 
   public void addWaits(WaitReason reason, long waitCount, long durationNanos) {
@@ -98,7 +112,10 @@ public final class ShardMetrics {
   public LoadReport.ShardLoad getLoad() {
     Map<Integer, Long> counts = new HashMap<>();
     for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
-      long count = countsByBucket[bucket] + runtime.getAgent().getCacheRequestCounts().get(bucket);
+      long count =
+          countsByBucket[bucket]
+              + runtime.getAgent().getCacheRequestCounts().get(bucket)
+                  / CACHE_REQUESTS_PER_STATEMENT;
       if (count > 0) {
         counts.put(bucket, count);
       }

@@ -34,6 +34,10 @@ public final class AgentLoad {
         shards.stream().mapToLong(shard -> shard.metrics().getLateCount()).sum());
   }
 
+  public static boolean isOverloaded(ShardRuntime runtime) {
+    return runtime.getService(ShardExecutor.class).getResources().metrics().isOverloaded();
+  }
+
   /** Returns the statement counters of every shard that {@code agent} serves. */
   public static LoadReport reportLoad(AgentContext agent) {
     return new LoadReport(

@@ -128,6 +128,23 @@ class CopyBudgetTest {
   }
 
   @Test
+  void guaranteesAShareToTheMovesFromAnOverloadedSource() {
+    runSamples(CORE_COUNT);
+
+    assertThat(CopyBudget.computeExportShare(streamCount, 2, false)).isEqualTo(0.125);
+    assertThat(CopyBudget.computeExportShare(streamCount, 2, true)).isEqualTo(0.5);
+    assertThat(CopyBudget.computeImportShare(streamCount, 1, false)).isEqualTo(0.25);
+    assertThat(CopyBudget.computeImportShare(streamCount, 1, true)).isEqualTo(0.5);
+    assertThat(CopyBudget.computeImportShare(streamCount, 4, true)).isEqualTo(0.25);
+  }
+
+  @Test
+  void guaranteedShareDoesNotLowerALargerBudget() {
+    assertThat(CopyBudget.computeExportShare(6, 2, true)).isEqualTo(3);
+    assertThat(CopyBudget.computeImportShare(6, 2, true)).isEqualTo(3);
+  }
+
+  @Test
   void keepsItsLimitWhileNoStatementFollowsADelay() {
     runStatements(0);
     runStatements(1000);

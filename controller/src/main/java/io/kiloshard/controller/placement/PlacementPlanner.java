@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -188,7 +189,8 @@ public final class PlacementPlanner {
         .sorted(Comparator.comparingDouble(bucket -> -weights[bucket]))
         .toList()
         .forEach(
-            bucket -> findTarget(bucket).ifPresent(targetId -> assignBucket(bucket, targetId)));
+            bucket ->
+                findTarget(bucket, Set.of()).ifPresent(targetId -> assignBucket(bucket, targetId)));
   }
 
   /** Lets another bucket of the same source take a move's place, if that evens the two shards. */
@@ -254,11 +256,12 @@ public final class PlacementPlanner {
   private boolean tryBestMove(int sourceId, Optional<Integer> requiredTargetId) {
     int bestBucket = -1;
     int bestTargetId = -1;
+    Set<Integer> pairedIds = listTargetIds(sourceId);
     double bestUtilization = getUtilization(sourceId) - computeMinGain() / getCapacity(sourceId);
     for (int bucket : listBuckets(sourceId).filter(this::mayMoveForLoad).toArray()) {
       int targetId =
           requiredTargetId.isEmpty()
-              ? findTarget(bucket).orElse(sourceId)
+              ? findTarget(bucket, pairedIds).orElse(sourceId)
               : requiredTargetId.filter(id -> hasSpace(bucket, id)).orElse(sourceId);
       double utilization =
           Math.max(
@@ -273,11 +276,19 @@ public final class PlacementPlanner {
     return bestBucket >= 0 && tryAssignBucket(bestBucket, bestTargetId);
   }
 
+  private Set<Integer> listTargetIds(int sourceId) {
+    return IntStream.range(0, Buckets.COUNT)
+        .filter(bucket -> initialOwners[bucket] == sourceId && isMoved(bucket))
+        .mapToObj(bucket -> owners[bucket])
+        .collect(Collectors.toSet());
+  }
+
   /**
    * Returns the shard with space on which the bucket gives the lowest utilization. It prefers no
-   * move at all, then a move within an agent, which keeps the agent's cached pages valid.
+   * move at all; then one of {@code pairedIds}, because the source scans its tables twice for each
+   * target; then a move within an agent, which keeps the agent's cached pages valid.
    */
-  private Optional<Integer> findTarget(int bucket) {
+  private Optional<Integer> findTarget(int bucket, Set<Integer> pairedIds) {
     int sourceId = initialOwners[bucket];
     return targetIds.stream()
         .filter(id -> id != owners[bucket] && hasSpace(bucket, id))
@@ -287,7 +298,11 @@ public final class PlacementPlanner {
                   double utilization = predictUtilization(id, weights[bucket]);
                   boolean isSameAgent =
                       Objects.equals(agentNames.get(id), agentNames.get(sourceId));
-                  double preference = id == sourceId ? 1 : isSameAgent ? STOP_TOLERANCE - 1 : 0;
+                  boolean isPairUsable = pairedIds.contains(id) && utilization <= 1;
+                  double preference =
+                      id == sourceId
+                          ? 1
+                          : isPairUsable ? 0.5 : isSameAgent ? STOP_TOLERANCE - 1 : 0;
                   return utilization <= STOP_TOLERANCE ? utilization - preference : utilization;
                 }));
   }

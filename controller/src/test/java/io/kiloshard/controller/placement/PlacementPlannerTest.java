@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.within;
 import io.kiloshard.controller.placement.PlacementPlanner.Criterion;
 import io.kiloshard.controller.placement.PlacementPlanner.Placement;
 import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.shard.LoadReport.ShardLoad;
 import io.kiloshard.core.shard.ShardCapacity;
 import java.util.ArrayList;
@@ -192,6 +194,37 @@ class PlacementPlannerTest {
     assertThat(balanced.getBuckets(1).size()).isCloseTo(balanced.getBuckets(2).size(), within(25));
   }
 
+  @Property(tries = 10, seed = "1")
+  void relievesFiveSlowMachinesOf64WithFewMoves(@ForAll long seed) {
+    RoutingTable table = createTableOnSeparateHosts(64);
+    Set<Integer> slowIds = Set.of(1, 14, 25, 45, 53);
+    var reports = new HashMap<Integer, ShardCapacity>();
+    for (int shardId = 0; shardId < 64; shardId++) {
+      reports.put(shardId, createReport(slowIds.contains(shardId) ? 5000 : 2000, 100));
+    }
+    var load = new ClusterLoad(createZipfLoad(seed).statementCounts(), 60, reports);
+
+    Placement placement = planRebalance(table, load);
+
+    RoutingTable balanced = applyPlacement(table, placement);
+    // A bucket cannot be divided, and a healthy machine has a capacity of 64 / 61.
+    double heaviestBucket =
+        Arrays.stream(load.statementCounts()).max().orElseThrow() / load.getTotalCount() * 61;
+    assertThat(computeMaxLoad(table, load)).isGreaterThan(2.3);
+    assertThat(computeMaxLoad(balanced, load)).isLessThan(1.13 * Math.max(1, heaviestBucket));
+    Map<Integer, Double> loads = load.computeRelativeLoads(balanced);
+    assertThat(slowIds).allSatisfy(id -> assertThat(loads.get(id)).isBetween(0.85, 1.05));
+    assertThat(placement.targetsByBucket()).hasSizeLessThanOrEqualTo(80);
+    // The slow shards give up about 40 buckets, and scan their tables for each target.
+    assertThat(
+            placement.targetsByBucket().entrySet().stream()
+                .map(move -> List.of(table.owners()[move.getKey()], move.getValue()))
+                .filter(pair -> slowIds.contains(pair.getFirst()))
+                .distinct())
+        .hasSizeLessThanOrEqualTo(30);
+    assertThat(planRebalance(balanced, load).targetsByBucket()).isEmpty();
+  }
+
   @Test
   void preemptedProbesDoNotMakeTheShardsOfOneHostUnequal() {
     ClusterLoad load =
@@ -259,6 +292,18 @@ class PlacementPlannerTest {
     load = LoadMonitor.addSample(load, moved, createCounters(5, 0), createCounters(5, 200), 2);
 
     assertThat(load.computeRate(BucketSet.of(0))).isCloseTo(100, within(0.01));
+  }
+
+  private static RoutingTable createTableOnSeparateHosts(int shardCount) {
+    var shards = new ArrayList<ShardInfo>();
+    for (int id = 0; id < shardCount; id++) {
+      var address = new Address("host-" + id, 1);
+      var node = new ShardNode("shard-" + id, address, null, "agent-" + id, address);
+      shards.add(
+          ShardInfo.createInitial(id, node.name(), "identity", List.of(node))
+              .withState(ShardInfo.State.ACTIVE));
+    }
+    return RoutingTable.createInitial(shards);
   }
 
   private static Map<Integer, ShardLoad> createCounters(long first, long second) {

@@ -9,8 +9,8 @@ public record LoadReport(Map<Integer, ShardLoad> loadByShard) {
   /**
    * Counters of received statements. A restart may reset them.
    *
-   * @param countsByBucket the statements confined to one bucket, and the pages and changes of the
-   *     listings that its owner caches
+   * @param countsByBucket the statements confined to one bucket, and a quarter of the pages and
+   *     changes of the listings that its owner caches
    */
   public record ShardLoad(
       long statementCount, Map<Integer, Long> countsByBucket, ShardCapacity capacity) {
