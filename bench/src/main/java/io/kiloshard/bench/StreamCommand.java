@@ -58,7 +58,7 @@ final class StreamCommand implements Callable<Integer> {
   public Integer call() throws SQLException {
     Endpoint endpoint = target.getEndpoints().getFirst();
     try (Connection connection = endpoint.openConnection();
-        Connection replication = endpoint.openReplicationConnection()) {
+        Connection replication = endpoint.openReplicationConnection(0)) {
       long startNanos = System.nanoTime();
       PGReplicationStream stream = startStream(replication);
       startMillis = System.currentTimeMillis();

@@ -54,8 +54,9 @@ public record Endpoint(
     return openConnection("socketTimeout=" + timeoutSeconds);
   }
 
-  public Connection openReplicationConnection() throws SQLException {
-    return openConnection("replication=database&preferQueryMode=simple&assumeMinServerVersion=15");
+  /** {@code timeoutSeconds} is as for {@link #openConnection(int)}. */
+  public Connection openReplicationConnection(int timeoutSeconds) throws SQLException {
+    return openConnection("replication=database&preferQueryMode=simple&assumeMinServerVersion=15&socketTimeout=" + timeoutSeconds);
   }
 
   private Connection openConnection(String parameters) throws SQLException {

@@ -1,6 +1,7 @@
 package io.kiloshard.bench.verify;
 
 import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.core.postgres.Queries;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.replication.LogSequenceNumber;
 
 /** A pgjdbc client that sends each request to a random endpoint and records it. Not thread-safe. */
 final class RecordingClient implements AutoCloseable {
@@ -74,6 +76,23 @@ final class RecordingClient implements AutoCloseable {
       Thread.sleep(ERROR_BACKOFF);
     }
     return operation;
+  }
+
+  /** Records {@code rows} that have just arrived, without a request of their own. */
+  void recordResult(OperationType type, long[] arguments, List<long[]> rows) {
+    long nanos = history.getElapsedNanos();
+    history.addOperation(
+        new Operation(type, arguments, nanos, nanos, Operation.Outcome.ACKNOWLEDGED, rows, null));
+  }
+
+  Connection openReplicationConnection() throws SQLException {
+    return endpoint.openReplicationConnection(TIMEOUT_SECONDS);
+  }
+
+  long readCurrentLsn() throws SQLException {
+    return LogSequenceNumber.valueOf(
+            Queries.queryValue(getConnection(), String.class, "SELECT pg_current_wal_lsn()::text"))
+        .asLong();
   }
 
   void switchEndpoint() {

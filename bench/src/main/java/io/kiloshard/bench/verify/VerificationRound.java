@@ -30,7 +30,7 @@ public final class VerificationRound {
   private volatile boolean stopped;
 
   public VerificationRound(
-      List<Endpoint> endpoints, SplittableRandom random, boolean changesSchema) {
+      List<Endpoint> endpoints, SplittableRandom random, boolean changesSchema, boolean readsStream) {
     this.endpoints = endpoints;
     this.random = random;
     workloads =
@@ -39,6 +39,7 @@ public final class VerificationRound {
                     random.nextInt(PagingWorkload.INDEX_OPTIONS.size())))
             .stream()
             .filter(workload -> changesSchema || !(workload instanceof SchemaWorkload))
+            .filter(workload -> readsStream || !(workload instanceof StreamWorkload))
             .toList();
   }
 
@@ -64,6 +65,7 @@ public final class VerificationRound {
     for (var table : CounterWorkload.CounterTable.values()) {
       workloads.add(new CounterWorkload(table));
     }
+    workloads.add(new StreamWorkload());
     return workloads;
   }
 
@@ -126,6 +128,7 @@ public final class VerificationRound {
           for (String sql : workloads.get(index).listSetupStatements()) {
             client.executeStatement(sql);
           }
+          workloads.get(index).prepareRound(client);
           index++;
           deadlineNanos = history.getElapsedNanos() + RECOVERY_TIMEOUT.toNanos();
         } catch (SQLException e) {

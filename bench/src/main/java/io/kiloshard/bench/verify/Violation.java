@@ -10,7 +10,8 @@ public record Violation(Promise promise, String description) {
     P4_PAGING,
     P5_ANSWERS,
     P6_FAULTS,
-    P7_ISOLATION
+    P7_ISOLATION,
+    P9_STREAM
   }
 
   /** Returns the promise and the description up to its first colon, without numbers. */

@@ -1,5 +1,6 @@
 package io.kiloshard.bench.verify;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -8,6 +9,9 @@ import java.util.random.RandomGenerator;
 interface Workload {
   /** Returns statements that drop, create and fill the tables. They can be repeated as a whole. */
   List<String> listSetupStatements();
+
+  /** Runs after the setup statements, and is repeated with them. */
+  default void prepareRound(RecordingClient client) throws SQLException {}
 
   /** Performs one random operation. Many clients call this concurrently. */
   void runOperation(RecordingClient client, RandomGenerator random) throws InterruptedException;
