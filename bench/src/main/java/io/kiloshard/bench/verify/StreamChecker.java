@@ -1,6 +1,6 @@
 package io.kiloshard.bench.verify;
 
-import io.kiloshard.replication.ChangeEvent;
+import io.kiloshard.bench.verify.PgOutputReader.ChangeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -93,13 +93,13 @@ final class StreamChecker {
     var changedAccounts = new HashSet<Long>();
     for (long[] change : transaction.rows()) {
       Row row = Row.decodeRow(change, 2);
-      var operation = ChangeEvent.Operation.values()[Math.toIntExact(change[1])];
+      var kind = ChangeKind.values()[Math.toIntExact(change[1])];
       Row oldRow =
-          operation == ChangeEvent.Operation.DELETE
+          kind == ChangeKind.DELETE
               ? replicaRowsByKey.remove(row.getKey())
               : replicaRowsByKey.put(row.getKey(), row);
-      if ((oldRow == null) != (operation == ChangeEvent.Operation.INSERT)) {
-        report.accept("change does not apply: %s of %s in %s".formatted(operation, row, transaction));
+      if ((oldRow == null) != (kind == ChangeKind.INSERT)) {
+        report.accept("change does not apply: %s of %s in %s".formatted(kind, row, transaction));
         continue;
       }
       WriteId write = identifyWrite(row, oldRow);

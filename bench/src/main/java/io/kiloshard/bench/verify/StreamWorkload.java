@@ -1,8 +1,6 @@
 package io.kiloshard.bench.verify;
 
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.replication.ChangeDecoder;
-import io.kiloshard.replication.ChangeEvent;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -17,7 +15,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -26,8 +23,8 @@ import org.postgresql.replication.PGReplicationStream;
  * P9: one consumer reads the changes of the other workloads, and resumes through a random proxy
  * every few seconds. It must follow those workloads in a round's list.
  *
- * <p>RECEIVE_TRANSACTION[session number, requested start LSN, end LSN] returns (table, operation,
- * columns...), with the ordinals of {@link PublishedTable} and {@link ChangeEvent.Operation}.
+ * <p>RECEIVE_TRANSACTION[session number, requested start LSN, end LSN] returns the changes of a
+ * {@link PgOutputReader.Transaction}.
  * READ_INITIAL_ROWS and READ_FINAL_ROWS return (table, columns...). CONSUME_STREAM is one session.
  */
 final class StreamWorkload implements Workload {
@@ -36,7 +33,6 @@ final class StreamWorkload implements Workload {
   private static final Duration MAX_SESSION_DURATION = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
-  private static final int COMMIT_END_LSN_OFFSET = 2 + Long.BYTES;
 
   /** Guards the fields below. */
   private final Lock sessionLock = new ReentrantLock();
@@ -144,36 +140,27 @@ final class StreamWorkload implements Workload {
       long deadlineNanos,
       long targetLsn)
       throws SQLException, InterruptedException {
-    var decoder = new ChangeDecoder();
-    var changes = new ArrayList<long[]>();
-    boolean isInTransaction = false;
+    var reader = new PgOutputReader();
     while (client.getElapsedNanos() < deadlineNanos && completeLsn < targetLsn) {
       ByteBuffer message = stream.readPending();
       if (message == null) {
-        if (!isInTransaction) {
+        if (!reader.isInTransaction()) {
           completeLsn = Math.max(completeLsn, stream.getLastReceiveLSN().asLong());
         }
         Thread.sleep(POLL_INTERVAL);
         continue;
       }
-      switch (decoder.decodeMessage(Unpooled.wrappedBuffer(message))) {
-        case ChangeEvent.Begin _ -> isInTransaction = true;
-        case ChangeEvent.RowChange change -> changes.add(encodeChange(change));
-        case ChangeEvent.Commit _ -> {
-          long endLsn = message.getLong(message.position() + COMMIT_END_LSN_OFFSET);
-          client.recordResult(
-              OperationType.RECEIVE_TRANSACTION,
-              new long[] {sessionCount, startLsn, endLsn},
-              List.copyOf(changes));
-          changes.clear();
-          isInTransaction = false;
-          if (endLsn > confirmedLsn && random.nextInt(20) == 0) {
-            confirmedLsn = endLsn;
-            stream.setFlushedLSN(LogSequenceNumber.valueOf(endLsn));
-            stream.forceUpdateStatus();
-          }
+      PgOutputReader.Transaction transaction = reader.readMessage(Unpooled.wrappedBuffer(message));
+      if (transaction != null) {
+        client.recordResult(
+            OperationType.RECEIVE_TRANSACTION,
+            new long[] {sessionCount, startLsn, transaction.endLsn()},
+            transaction.changes());
+        if (transaction.endLsn() > confirmedLsn && random.nextInt(20) == 0) {
+          confirmedLsn = transaction.endLsn();
+          stream.setFlushedLSN(LogSequenceNumber.valueOf(confirmedLsn));
+          stream.forceUpdateStatus();
         }
-        case null, default -> {}
       }
     }
   }
@@ -190,16 +177,6 @@ final class StreamWorkload implements Workload {
         .withSlotOption("proto_version", 1)
         .withSlotOption("publication_names", PUBLICATION_NAME)
         .start();
-  }
-
-  /** A delete has null, and therefore 0, in the columns outside its replica identity. */
-  private static long[] encodeChange(ChangeEvent.RowChange change) {
-    PublishedTable table = PublishedTable.parseTableName(change.relation().name().name());
-    return LongStream.concat(
-            LongStream.of(table.ordinal(), change.operation().ordinal()),
-            change.newRow().values().stream()
-                .mapToLong(value -> value == null ? 0 : Long.parseLong(value)))
-        .toArray();
   }
 
   private static List<long[]> readRows(RecordingClient client) throws SQLException {
