@@ -7,6 +7,10 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 
 ## Tests of single modules
 
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| `AsynchronousCommitTest` | It awaited a row's waiters in the order of their requests. A sweep every 250 ms sends waiters that cannot be probed on to PostgreSQL, once the head has waited for 50 ms. PostgreSQL grants an updated row in no fixed order | 13 of 40 rounds were out of order under load | Each waiter commits when it gets the lock. Of two waiters, the one that gets it first is the committer |
+
 ## Recent cluster tests
 
 ## Older cluster tests, timed tests and the harness

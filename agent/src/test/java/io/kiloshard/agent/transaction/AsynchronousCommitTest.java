@@ -5,6 +5,7 @@ import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.agent.TestProxy;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlState;
@@ -24,7 +25,6 @@ import io.kiloshard.core.testing.Polling;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +58,8 @@ class AsynchronousCommitTest extends AgentFixture {
       CompletableFuture<ShardReply> commit,
       CompletableFuture<ShardReply> read,
       Participation successor) {}
+
+  private record Waiter(Participation transaction, CompletableFuture<ShardReply> update) {}
 
   @AfterEach
   void removeStandby() throws SQLException {
@@ -98,19 +100,23 @@ class AsynchronousCommitTest extends AgentFixture {
     assertThat(incrementAlone()).doesNotContain(CommitHint.CONTENDED);
     Participation holder = createTransaction();
     proxy.sendCall(holder, INCREMENT).join();
-    var replies = new LinkedHashMap<Participation, CompletableFuture<ShardReply>>();
-    Stream.generate(() -> createTransaction())
-        .limit(8)
-        .forEach(waiter -> replies.put(waiter, proxy.sendCall(waiter, INCREMENT)));
+    List<CompletableFuture<ShardReply>> commits =
+        Stream.generate(this::incrementAndCommit).limit(8).toList();
+    // The reply of a batch shows that the earlier requests have arrived.
+    assertThat(awaitText(proxy.sendCall(null, READ_CONSTANT))).isEqualTo("7");
     Thread.sleep(100);
     proxy.runStep(holder, Step.COMMIT);
-    replies.forEach(
-        (waiter, reply) -> {
-          reply.join();
-          proxy.runStep(waiter, Step.COMMIT);
-        });
+    assertThat(commits).map(TestProxy::awaitText).containsOnly("COMMIT");
 
     assertThat(incrementAlone()).contains(CommitHint.CONTENDED);
+  }
+
+  /** Commits as soon as it has the row's lock, which PostgreSQL grants in no fixed order. */
+  private CompletableFuture<ShardReply> incrementAndCommit() {
+    Participation transaction = createTransaction();
+    return proxy
+        .sendCall(transaction, INCREMENT)
+        .thenCompose(_ -> proxy.sendRequest(new End(0, Step.COMMIT, transaction.id(), 0)));
   }
 
   private Set<CommitHint> incrementAlone() {
@@ -123,24 +129,31 @@ class AsynchronousCommitTest extends AgentFixture {
   private Pending startCommit(Step step) throws SQLException {
     proxy.runWrite("INSERT INTO items VALUES (1)");
     Participation holder = createTransaction();
-    Participation committer = createTransaction();
-    Participation successor = createTransaction();
     proxy.sendCall(holder, INCREMENT).join();
-    CompletableFuture<ShardReply> firstUpdate = proxy.sendCall(committer, INCREMENT);
-    CompletableFuture<ShardReply> secondUpdate = proxy.sendCall(successor, INCREMENT);
+    List<Waiter> waiters = List.of(startWaiter(), startWaiter());
     proxy.runStep(holder, Step.ROLLBACK);
-    assertThat(awaitText(firstUpdate)).isEqualTo("UPDATE 1");
+    // Both can wait in PostgreSQL, where either can get the lock.
+    CompletableFuture.anyOf(waiters.getFirst().update(), waiters.getLast().update()).join();
+    List<Waiter> lockOrder = waiters.getFirst().update().isDone() ? waiters : waiters.reversed();
+    Waiter committer = lockOrder.getFirst();
+    Waiter successor = lockOrder.getLast();
+    assertThat(awaitText(committer.update())).isEqualTo("UPDATE 1");
     setStandbyNames("absent");
 
-    CompletableFuture<ShardReply> commit = proxy.sendRequest(new End(0, step, committer.id(), 0));
+    CompletableFuture<ShardReply> commit = proxy.sendRequest(new End(0, step, committer.transaction().id(), 0));
 
-    assertThat(awaitText(secondUpdate)).isEqualTo("UPDATE 1");
+    assertThat(awaitText(successor.update())).isEqualTo("UPDATE 1");
     CompletableFuture<ShardReply> read = proxy.sendCall(null, READ_ROW);
     assertThat(awaitText(proxy.sendCall(null, READ_CONSTANT))).isEqualTo("7");
     agent.waitForBackends(1, "wait_event = 'SyncRep' AND query LIKE '%write_wal%'");
     assertThat(read).isNotDone();
     assertThat(commit).isNotDone();
-    return new Pending(commit, read, successor);
+    return new Pending(commit, read, successor.transaction());
+  }
+
+  private Waiter startWaiter() {
+    Participation transaction = createTransaction();
+    return new Waiter(transaction, proxy.sendCall(transaction, INCREMENT));
   }
 
   private void setStandbyNames(String names) throws SQLException {
