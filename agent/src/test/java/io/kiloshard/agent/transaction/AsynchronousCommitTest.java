@@ -140,7 +140,8 @@ class AsynchronousCommitTest extends AgentFixture {
     assertThat(awaitText(committer.update())).isEqualTo("UPDATE 1");
     setStandbyNames("absent");
 
-    CompletableFuture<ShardReply> commit = proxy.sendRequest(new End(0, step, committer.transaction().id(), 0));
+    CompletableFuture<ShardReply> commit =
+        proxy.sendRequest(new End(0, step, committer.transaction().id(), 0));
 
     assertThat(awaitText(successor.update())).isEqualTo("UPDATE 1");
     CompletableFuture<ShardReply> read = proxy.sendCall(null, READ_ROW);
