@@ -56,7 +56,9 @@ public record Endpoint(
 
   /** {@code timeoutSeconds} is as for {@link #openConnection(int)}. */
   public Connection openReplicationConnection(int timeoutSeconds) throws SQLException {
-    return openConnection("replication=database&preferQueryMode=simple&assumeMinServerVersion=15&socketTimeout=" + timeoutSeconds);
+    return openConnection(
+        "replication=database&preferQueryMode=simple&assumeMinServerVersion=15&socketTimeout="
+            + timeoutSeconds);
   }
 
   private Connection openConnection(String parameters) throws SQLException {

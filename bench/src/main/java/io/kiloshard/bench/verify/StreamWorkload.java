@@ -24,8 +24,8 @@ import org.postgresql.replication.PGReplicationStream;
  * every few seconds. It must follow those workloads in a round's list.
  *
  * <p>RECEIVE_TRANSACTION[session number, requested start LSN, end LSN] returns the changes of a
- * {@link PgOutputReader.Transaction}.
- * READ_INITIAL_ROWS and READ_FINAL_ROWS return (table, columns...). CONSUME_STREAM is one session.
+ * {@link PgOutputReader.Transaction}. READ_INITIAL_ROWS and READ_FINAL_ROWS return (table,
+ * columns...). CONSUME_STREAM is one session.
  */
 final class StreamWorkload implements Workload {
   private static final String SLOT_NAME = "verify_slot";

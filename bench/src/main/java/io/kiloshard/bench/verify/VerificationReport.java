@@ -14,7 +14,10 @@ import java.util.regex.Pattern;
 public final class VerificationReport {
   private static final int MAX_EXAMPLES_PER_KIND = 2;
 
-  /** Lost connections, rollbacks, unavailability, shutdowns, timeouts, and a slot that is still active. */
+  /**
+   * Lost connections, rollbacks, unavailability, shutdowns, timeouts, and a slot that is still
+   * active.
+   */
   private static final List<String> EXPECTED_SQL_STATE_PREFIXES =
       List.of("08", "40", "53", "57", "55P03", "25P03", SqlState.OBJECT_IN_USE);
 

@@ -30,7 +30,10 @@ public final class VerificationRound {
   private volatile boolean stopped;
 
   public VerificationRound(
-      List<Endpoint> endpoints, SplittableRandom random, boolean changesSchema, boolean readsStream) {
+      List<Endpoint> endpoints,
+      SplittableRandom random,
+      boolean changesSchema,
+      boolean readsStream) {
     this.endpoints = endpoints;
     this.random = random;
     workloads =

@@ -81,7 +81,9 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--skip-schema-changes", description = "Omit the periodic DDL.")
   boolean skipsSchemaChanges;
 
-  @Option(names = "--change-stream", description = "Also consume the change stream, and compare it with the writes.")
+  @Option(
+      names = "--change-stream",
+      description = "Also consume the change stream, and compare it with the writes.")
   boolean readsStream;
 
   @Option(names = "--seed", description = "Seed of the traffic and the faults. Default: random.")
@@ -111,7 +113,8 @@ final class VerifyCommand implements Callable<Integer> {
     for (int remainingSeconds = durationSeconds;
         remainingSeconds > 0 && report.isSuccessful() && !schedule.isStopRequested();
         remainingSeconds -= Math.max(1, roundSeconds)) {
-      var round = new VerificationRound(endpoints, random.split(), !skipsSchemaChanges, readsStream);
+      var round =
+          new VerificationRound(endpoints, random.split(), !skipsSchemaChanges, readsStream);
       round.createTables();
       printProgress("created the tables");
       if (remainingSeconds == durationSeconds) {
