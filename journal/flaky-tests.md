@@ -9,4 +9,8 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 
 ## Recent cluster tests
 
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| `StreamFaultTest` | The consumer notices its proxy's crash after 20 s, and by then bucket 0 can have moved to a shard with other OIDs | [Traced and forced](bugs/replayed-change-has-other-oid.md) | Each OID is compared with the home shard's catalog |
+
 ## Older cluster tests, timed tests and the harness

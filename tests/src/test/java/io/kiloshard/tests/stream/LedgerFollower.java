@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.stream.Lsn;
 import io.kiloshard.replication.ChangeEvent;
+import io.kiloshard.replication.PublishedRelation;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.stream.StreamConsumer.Transaction;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 final class LedgerFollower implements AutoCloseable {
   private final TestCluster cluster;
   private final String slotName;
+  private final HomeShardHistory homeShards;
   private final Map<Integer, List<String>> rowsById = new TreeMap<>();
   private final Map<Long, Transaction> transactionsByLsn = new HashMap<>();
   private Thread thread;
@@ -32,6 +35,7 @@ final class LedgerFollower implements AutoCloseable {
   LedgerFollower(TestCluster cluster, String slotName) throws SQLException {
     this.cluster = cluster;
     this.slotName = slotName;
+    homeShards = new HomeShardHistory(cluster);
     try (Connection connection = cluster.openConnection()) {
       Sql.queryRows(
           connection, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", slotName);
@@ -44,6 +48,11 @@ final class LedgerFollower implements AutoCloseable {
   void startFollowing() {
     isStopped = false;
     thread = Thread.ofPlatform().start(this::followSlot);
+  }
+
+  /** Must follow each command that can move bucket 0, which gives new connections other OIDs. */
+  void recordHomeShard() throws SQLException {
+    homeShards.recordHomeShard();
   }
 
   /** The clients must have stopped. */
@@ -64,12 +73,13 @@ final class LedgerFollower implements AutoCloseable {
 
   private void followSlot() {
     for (int attempt = 0; !isStopped && failure == null; attempt++) {
+      int homeShardIndex = homeShards.getLastIndex();
       try (var consumer =
           new StreamConsumer(cluster, attempt % cluster.getUrls().size(), slotName, "ledger")) {
         while (!isStopped) {
           Transaction transaction = consumer.pollTransaction();
           if (transaction != null) {
-            applyTransaction(transaction);
+            applyTransaction(checkAndRemoveOids(transaction, homeShardIndex));
             consumer.confirmPosition(transaction.endLsn());
           } else {
             receivedLsn = consumer.getReceivedLsn();
@@ -83,6 +93,27 @@ final class LedgerFollower implements AutoCloseable {
         failure = e;
       }
     }
+  }
+
+  /** An OID is compared with the home shard's catalog, and all else with the first delivery. */
+  private Transaction checkAndRemoveOids(Transaction transaction, int homeShardIndex) {
+    var changes = new ArrayList<ChangeEvent>();
+    for (ChangeEvent event : transaction.changes()) {
+      var change = (ChangeEvent.RowChange) event;
+      PublishedRelation relation = change.relation();
+      homeShards.checkOid(homeShardIndex, relation);
+      var withoutOid =
+          new PublishedRelation(
+              0,
+              relation.name(),
+              relation.hasFullIdentity(),
+              relation.columns(),
+              relation.identity());
+      changes.add(
+          new ChangeEvent.RowChange(
+              change.operation(), withoutOid, change.oldRow(), change.newRow()));
+    }
+    return new Transaction(transaction.endLsn(), changes);
   }
 
   private void applyTransaction(Transaction transaction) {

@@ -30,13 +30,16 @@ class StreamFaultTest {
         Sql.executeSql(connection, "ALTER TABLE accounts REPLICA IDENTITY FULL");
       }
       cluster.runCommand("shard", "remove", "shard-0");
+      live.recordHomeShard();
       ledger.waitForCommits();
       // Without a clock, only the stream's reads raise an idle shard's timestamps.
       cluster.stopNode("id-server-0");
       cluster.runCommand("shard", "remove", "shard-1");
+      live.recordHomeShard();
       ledger.waitForCommits();
       ledger.close();
 
+      late.recordHomeShard();
       late.startFollowing();
       live.checkFinalState();
       late.checkFinalState();
