@@ -92,8 +92,7 @@ final class HomeShardHistory {
 
   private static Map<String, Integer> readTableOids(Connection shard) throws SQLException {
     return Sql.queryRows(
-            shard,
-            "SELECT relname, oid FROM pg_class WHERE relnamespace = 'public'::regnamespace")
+            shard, "SELECT relname, oid FROM pg_class WHERE relnamespace = 'public'::regnamespace")
         .stream()
         .collect(toMap(List::getFirst, row -> Integer.valueOf(row.getLast())));
   }
