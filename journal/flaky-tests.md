@@ -7,6 +7,14 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 
 ## Tests of single modules
 
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| `AsynchronousCommitTest` | It awaited a row's waiters in the order of their requests. A sweep every 250 ms sends waiters that cannot be probed on to PostgreSQL, once the head has waited for 50 ms. PostgreSQL grants an updated row in no fixed order | 13 of 40 rounds were out of order under load | Each waiter commits when it gets the lock. Of two waiters, the one that gets it first is the committer |
+
 ## Recent cluster tests
+
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| `StreamFaultTest` | The consumer notices its proxy's crash after 20 s, and by then bucket 0 can have moved to a shard with other OIDs | [Traced and forced](bugs/replayed-change-has-other-oid.md) | Each OID is compared with the home shard's catalog |
 
 ## Older cluster tests, timed tests and the harness
