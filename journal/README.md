@@ -124,9 +124,10 @@ time. The [manual](../README.md#manual) describes today's.
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
 | [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses, and a very slow one hands its listings over |
 | [page-cache-at-full-size](page-cache-at-full-size.md) | Writes still wait for the caching agent, because closed timestamps would make every page wait for the slowest machine. Commit timestamps order the writes of one row |
-| [pages-under-overload](pages-under-overload.md) | A page waits for a slow shard instead of querying all shards. One lapsed lease still rejects every page in progress |
-| [lease-lapses](lease-lapses.md) | A trial: a page waits for a renewal instead of starting again. It halves the queries, and the collapse remains |
-| [cheap-page-fallbacks](cheap-page-fallbacks.md) | A trial: a longer history on a backlogged shard, and deep listings that survive an invalidation |
+| [pages-under-overload](pages-under-overload.md) | A page waits for a slow shard instead of querying all shards. |
+| [lease-lapses](lease-lapses.md) | A page waits for a renewal instead of starting again. That halves the queries, but did not end the collapse |
+| [cheap-page-fallbacks](cheap-page-fallbacks.md) | A longer history on a backlogged shard, and deep listings that survive an invalidation |
+| [stable-page-overload](stable-page-overload.md) | Fixed timeouts of commits sent every page to the slowest shard. They now follow its speed, and its page queries are limited |
 | [slow-shard-share](slow-shard-share.md) | A shard that stays slow gets half of a client's pool, and a short queue |
 | [admission-pipeline](admission-pipeline.md) | One list of stages, one wait reason at a time, and the client's deadline |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |

@@ -1,6 +1,6 @@
 # Cheap fallbacks for pages
 
-**The product does not have these changes yet.** Commit 36212a10 has them, and the next one reverts it until they have had an independent test and a run at full size.
+These measurements are of commit 36212a10 alone. [Stable page overload](stable-page-overload.md) combines it with further changes.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Lease lapses
 
-**The product does not have these changes yet.** Commit cc97a9f5 has them, and the next one reverts it until they have had an independent test and a run at full size.
+These measurements are of commit cc97a9f5 alone. [Stable page overload](stable-page-overload.md) combines it with further changes.
 
 ## Problem
 
