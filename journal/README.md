@@ -41,6 +41,8 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-log](commit-log.md) | One flush records the commits of all shards of an agent |
 | [metadata-start-gate](metadata-start-gate.md) | A ZooKeeper member votes only after it has caught up |
 | [internal-calls](internal-calls.md) | No secret passes through a client's backend |
+| [registered-proxies](registered-proxies.md) | A proxy without an entry has an ephemeral record with a random index |
+| [flaky-tests](flaky-tests.md) | Tests that failed by chance, and their causes |
 | [cluster-activity](cluster-activity.md) | A shard evaluates the statistics views over one gathered document, and returns signals as notices |
 | [history-checker](history-checker.md) | `bench verify`, what it found, and what it misses |
 | [independent-check](independent-check.md) | A separate checker found two defects of global unique keys |

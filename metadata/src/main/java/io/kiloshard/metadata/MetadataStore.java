@@ -16,12 +16,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.imps.CuratorFrameworkState;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
 import org.apache.curator.framework.recipes.locks.InterProcessMutex;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
@@ -176,6 +179,20 @@ public final class MetadataStore implements AutoCloseable {
     cache.start();
   }
 
+  /**
+   * Returns a reader of a local copy of the records under {@code path}. It does not block. There is
+   * no listener, because Curator reports no record that was replaced during a disconnection.
+   */
+  public <T> Supplier<Stream<T>> cacheRecords(String path, Class<T> type) {
+    var cache = CuratorCache.build(client, ROOT + path);
+    watches.add(cache);
+    cache.start();
+    return () ->
+        cache.stream()
+            .filter(node -> !node.getPath().equals(ROOT + path))
+            .map(node -> Json.decode(node.getData(), type));
+  }
+
   public <T> Optional<Versioned<T>> readRecord(String path, Class<T> type) {
     var stat = new Stat();
     return runRead(() -> client.getData().storingStatIn(stat).forPath(ROOT + path))
@@ -202,9 +219,20 @@ public final class MetadataStore implements AutoCloseable {
 
   /** Returns false if the record exists. */
   public boolean createRecord(String path, Object value) {
+    return createRecord(path, value, CreateMode.PERSISTENT);
+  }
+
+  private boolean createRecord(String path, Object value, CreateMode mode) {
     byte[] json = encodeRecord(path, value);
-    return runOperation(() -> client.create().creatingParentsIfNeeded().forPath(ROOT + path, json))
+    return runOperation(
+            () ->
+                client.create().creatingParentsIfNeeded().withMode(mode).forPath(ROOT + path, json))
         .isPresent();
+  }
+
+  /** As {@link #createRecord}, for a record that ends with this store's ZooKeeper session. */
+  public boolean createEphemeralRecord(String path, Object value) {
+    return createRecord(path, value, CreateMode.EPHEMERAL);
   }
 
   /** Returns false if the record is absent or no longer has {@code expectedVersion}. */

@@ -31,6 +31,8 @@ import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.proxy.frontend.ProxyLoops;
 import io.kiloshard.proxy.frontend.SqlListener;
+import io.kiloshard.proxy.registry.ProxyDirectory;
+import io.kiloshard.proxy.registry.ProxyRegistry;
 import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
@@ -51,6 +53,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** A proxy process: the SQL port, and the clients of the shards, ID servers and metadata. */
 public final class ProxyServer implements ReloadableServer {
@@ -60,11 +63,18 @@ public final class ProxyServer implements ReloadableServer {
   private final ClockSampler clockSampler;
   private final EventLoopGroup group;
   private final MetadataStore metadata;
+  private final ProxyRegistry registry;
   private final ControlClient controlClient;
   private final SqlListener listener;
   private final RpcServer rpcServer;
 
-  private ProxyServer(ClusterConfig config, NodeConfig node) {
+  private ProxyServer(ClusterConfig sharedConfig, NodeConfig node) throws InterruptedException {
+    boolean hasEntry = sharedConfig.nodes().contains(node);
+    ClusterConfig config =
+        hasEntry
+            ? sharedConfig
+            : sharedConfig.withNodes(
+                Stream.concat(sharedConfig.nodes().stream(), Stream.of(node)).toList());
     currentConfig = new AtomicReference<>(config);
     drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
     metrics = MetricsServer.start(config, node.name());
@@ -96,6 +106,17 @@ public final class ProxyServer implements ReloadableServer {
         RestartNotice.RECORD_PATH,
         RestartNotice.class,
         notice -> view.expectRestart(notice.shardIds()));
+    int loopCount = config.getInt(Setting.PROXY_EVENT_LOOPS);
+    registry =
+        new ProxyRegistry(
+            sharedConfig,
+            metadata,
+            directory -> view.proxyLoopCount = directory.listProxies().size() * loopCount);
+    // With another proxy's process IDs, pg_cancel_backend could reach the wrong session.
+    int proxyIndex =
+        hasEntry
+            ? config.getNodeIndex(node.name())
+            : registry.registerProxy(node, () -> System.exit(1));
 
     RpcSecurity security = RpcSecurity.from(config);
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
@@ -111,17 +132,30 @@ public final class ProxyServer implements ReloadableServer {
             security,
             schemaCleaner,
             slots,
-            new ActivityGatherer(currentConfig::get, view::getRoutingTable, controlClient));
+            new ActivityGatherer(
+                currentConfig::get, registry::getDirectory, view::getRoutingTable, controlClient));
     ShardClient shardClient = services.values().iterator().next().shardClient();
     var methods = new ControlMethods();
     methods.registerMethod(
         ClockStatus.METHOD, Empty.class, _ -> ClockStatus.of(node.name(), clockSampler.getClock()));
+    methods.registerMethod(
+        ProxyDirectory.LIST_METHOD,
+        Empty.class,
+        _ -> new ProxyDirectory.Listing(registry.getDirectory().registered()));
     MembershipService.registerMethods(methods, config, shardClient);
     PlacementService.registerMethods(methods, new OwnerSession(config, shardClient));
     IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
         new SqlListener(
-            config, node, loops, services::get, metrics.getRegistry(), methods, controlClient);
+            config,
+            node,
+            proxyIndex,
+            registry::getDirectory,
+            loops,
+            services::get,
+            metrics.getRegistry(),
+            methods,
+            controlClient);
     rpcServer = RpcServer.start(group, node.getListenAddress(node.rpcPort()), security, methods);
     CompletableFuture<?> catalog = shardClient.loadCatalog();
     CompletableFuture<?> analysis =
@@ -132,18 +166,21 @@ public final class ProxyServer implements ReloadableServer {
     catalog.thenRun(() -> IndexService.upgradeIndexes(new OwnerSession(config, shardClient)));
   }
 
-  public static ProxyServer start(ClusterConfig config, String nodeName) {
-    return new ProxyServer(config, config.getNode(nodeName));
+  /** A {@code node} without an entry in {@code config} first registers itself in ZooKeeper. */
+  public static ProxyServer start(ClusterConfig config, NodeConfig node)
+      throws InterruptedException {
+    return new ProxyServer(config, node);
   }
 
-  /** Lets open transactions finish, for at most {@code proxy_drain_millis}, and then stops. */
   @Override
   public void reloadConfig(ClusterConfig newConfig) {
     metrics.reloadConfig(newConfig);
     currentConfig.set(newConfig);
+    registry.reloadConfig(newConfig);
     listener.reloadConfig(newConfig);
   }
 
+  /** Lets open transactions finish, for at most {@code proxy_drain_millis}, and then stops. */
   @Override
   public void close() {
     metrics.setReadinessCheck(() -> false);
@@ -156,6 +193,7 @@ public final class ProxyServer implements ReloadableServer {
     controlClient.close();
     Transport.stopEventLoopGroup(group);
     clockSampler.close();
+    registry.close();
     metadata.close();
     metrics.close();
   }

@@ -1,10 +1,12 @@
 package io.kiloshard.cli.command;
 
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.proxy.registry.ProxyDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,13 +18,29 @@ final class NodeCalls {
 
   private NodeCalls() {}
 
+  /** Asks the first configured proxies, each of which knows all registered ones. */
+  static ProxyDirectory fetchProxyDirectory(ClusterConfig config) {
+    List<NodeConfig> proxies = config.getNodes(Role.PROXY).stream().limit(3).toList();
+    return ProxyDirectory.create(
+        config,
+        collectReplies(config, proxies, ProxyDirectory.LIST_METHOD, ProxyDirectory.Listing.class)
+            .stream()
+            .flatMap(listing -> listing.proxies().stream()));
+  }
+
   /** Returns the replies of the nodes with one of {@code roles}, and omits silent ones. */
   static <R> List<R> collectReplies(
       ClusterConfig config, Set<Role> roles, String method, Class<R> replyType) {
+    List<NodeConfig> nodes =
+        config.nodes().stream().filter(node -> roles.contains(node.role())).toList();
+    return collectReplies(config, nodes, method, replyType);
+  }
+
+  static <R> List<R> collectReplies(
+      ClusterConfig config, List<NodeConfig> nodes, String method, Class<R> replyType) {
     try (var client = new ControlClient(RpcSecurity.from(config))) {
       var replies =
-          config.nodes().stream()
-              .filter(node -> roles.contains(node.role()))
+          nodes.stream()
               .map(
                   node ->
                       client

@@ -2,7 +2,6 @@ package io.kiloshard.cli.command;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
@@ -44,7 +43,7 @@ final class QueryCommand {
             "MILLIS",
             "QUERY");
     try (var client = new ControlClient(RpcSecurity.from(config))) {
-      for (NodeConfig proxy : config.getNodes(Role.PROXY)) {
+      for (NodeConfig proxy : NodeCalls.fetchProxyDirectory(config).listProxies()) {
         try {
           client
               .call(
@@ -79,11 +78,11 @@ final class QueryCommand {
     ClusterConfig config = options.readConfig();
     var request = new SessionActivity.Interruption(List.of(processId), terminates);
     int proxyIndex = SessionActivity.findProxyIndex(processId);
-    List<NodeConfig> proxies = config.getNodes(Role.PROXY);
+    NodeConfig proxy = NodeCalls.fetchProxyDirectory(config).findProxy(proxyIndex).orElse(null);
     try (var client = new ControlClient(RpcSecurity.from(config))) {
-      if (proxyIndex >= proxies.size()
+      if (proxy == null
           || !client.call(
-              proxies.get(proxyIndex).getRpcAddress(),
+              proxy.getRpcAddress(),
               SessionActivity.INTERRUPT_METHOD,
               request,
               Boolean.class,

@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -56,6 +57,9 @@ final class RunCommand implements Callable<Integer> {
       description = "The node to run (default: this host's only node with ROLE).")
   @Nullable String nodeName;
 
+  @ArgGroup(exclusive = false, heading = "A proxy without an entry in the configuration:%n")
+  @Nullable ProxyAddressOptions proxyAddress;
+
   @Option(
       names = "--print-role",
       hidden = true,
@@ -77,7 +81,7 @@ final class RunCommand implements Callable<Integer> {
     if (node.role() == Role.CONTROLLER) {
       Zones.listWarnings(config).forEach(warning -> LOG.warn("{}", warning));
     }
-    ReloadableServer server = startServer(config, node.role(), node.name());
+    ReloadableServer server = startServer(config, node);
     closeOnExit(server);
     ConfigWatcher.startWatching(options.getExistingConfigFile(), config, server::reloadConfig);
     LOG.info("Started {}", node.name());
@@ -92,6 +96,12 @@ final class RunCommand implements Callable<Integer> {
                 candidate -> candidate.name().equalsIgnoreCase(roleOrNodeName.replace('-', '_')))
             .findAny()
             .orElse(null);
+    if (proxyAddress != null) {
+      if (role != Role.PROXY || nodeName != null) {
+        throw new IllegalArgumentException("--host needs the role proxy, and no node's name");
+      }
+      return proxyAddress.createNode(config);
+    }
     if (role == null) {
       return config
           .findNode(roleOrNodeName)
@@ -110,14 +120,15 @@ final class RunCommand implements Callable<Integer> {
     return node;
   }
 
-  private ReloadableServer startServer(ClusterConfig config, Role role, String name)
-      throws Exception {
+  private ReloadableServer startServer(ClusterConfig config, NodeConfig node) throws Exception {
+    Role role = node.role();
+    String name = node.name();
     if (role == Role.AGENT || role == Role.PROXY) {
       CompilerPriority.lowerOnSmallHost();
     }
     return switch (role) {
       case AGENT -> startAgent(config, name);
-      case PROXY -> ProxyServer.start(config, name);
+      case PROXY -> ProxyServer.start(config, node);
       case ID_SERVER -> IdServer.start(config, name);
       case METADATA -> MetadataServer.start(config, name);
       case CONTROLLER -> ControllerServer.start(config, options.getExistingConfigFile(), name);

@@ -1,12 +1,12 @@
 package io.kiloshard.cli.command;
 
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.proxy.frontend.ScatteredStatement;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** The part of {@code status} that names the most expensive scattered statements. */
 final class ScatterReport {
@@ -16,16 +16,18 @@ final class ScatterReport {
   private ScatterReport() {}
 
   /** Leaves out the proxies that do not answer, which the list of nodes shows. */
-  static List<ScatteredStatement> fetchStatements(ClusterConfig config) {
+  static List<ScatteredStatement> fetchStatements(ClusterConfig config, List<NodeConfig> proxies) {
+    return NodeCalls.collectReplies(
+            config, proxies, ScatteredStatement.LIST_METHOD, ScatteredStatement.Listing.class)
+        .stream()
+        .flatMap(listing -> listing.statements().stream())
+        .toList();
+  }
+
+  static List<ScatteredStatement> selectStatements(
+      List<ScatteredStatement> first, List<ScatteredStatement> second) {
     return ScatteredStatement.selectTop(
-        NodeCalls.collectReplies(
-                config,
-                Set.of(Role.PROXY),
-                ScatteredStatement.LIST_METHOD,
-                ScatteredStatement.Listing.class)
-            .stream()
-            .flatMap(listing -> listing.statements().stream()),
-        MAX_STATEMENT_COUNT);
+        Stream.concat(first.stream(), second.stream()), MAX_STATEMENT_COUNT);
   }
 
   static void printStatements(PrintWriter output, List<ScatteredStatement> statements) {

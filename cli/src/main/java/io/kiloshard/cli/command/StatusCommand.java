@@ -20,6 +20,7 @@ import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.SnapshotErrors;
 import io.kiloshard.core.zone.Zones;
 import io.kiloshard.proxy.frontend.ScatteredStatement;
+import io.kiloshard.proxy.registry.RegisteredProxy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -78,10 +80,28 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster = options.openCluster();
+    CompletableFuture<List<NodeConfig>> registeredProxies =
+        CompletableFuture.supplyAsync(
+            () ->
+                NodeCalls.fetchProxyDirectory(cluster.getConfig()).registered().stream()
+                    .map(RegisteredProxy::toNode)
+                    .distinct()
+                    .toList());
     CompletableFuture<List<NodeStatus>> nodes =
-        CompletableFuture.supplyAsync(() -> probeNodes(cluster));
+        CompletableFuture.supplyAsync(() -> probeNodes(cluster, cluster.getConfig().nodes()))
+            .thenCombine(
+                registeredProxies.thenApply(proxies -> probeNodes(cluster, proxies)),
+                (configured, registered) ->
+                    Stream.concat(configured.stream(), registered.stream()).toList());
     CompletableFuture<List<ScatteredStatement>> scattered =
-        CompletableFuture.supplyAsync(() -> ScatterReport.fetchStatements(cluster.getConfig()));
+        CompletableFuture.supplyAsync(
+                () ->
+                    ScatterReport.fetchStatements(
+                        cluster.getConfig(), cluster.getConfig().getNodes(Role.PROXY)))
+            .thenCombine(
+                registeredProxies.thenApply(
+                    proxies -> ScatterReport.fetchStatements(cluster.getConfig(), proxies)),
+                ScatterReport::selectStatements);
     CompletableFuture<List<WitnessWait>> witnessWaits =
         CompletableFuture.supplyAsync(
             () -> WitnessWaits.callNodes(cluster.getConfig(), WitnessWait.LIST_METHOD));
@@ -185,12 +205,12 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static List<NodeStatus> probeNodes(LocalCluster cluster) {
+  private static List<NodeStatus> probeNodes(LocalCluster cluster, List<NodeConfig> nodes) {
     ClusterConfig config = cluster.getConfig();
-    Set<NodeConfig> unreadyNodes = Set.copyOf(NodeProbe.findUnreadyNodes(config, config.nodes()));
+    Set<NodeConfig> unreadyNodes = Set.copyOf(NodeProbe.findUnreadyNodes(config, nodes));
     Zones zones = Zones.from(config);
     List<NodeStatus> statuses = new ArrayList<>();
-    for (NodeConfig node : config.nodes()) {
+    for (NodeConfig node : nodes) {
       Long pid =
           cluster.getRunDirectory().findProcess(node.name()).map(ProcessIdentity::pid).orElse(null);
       String unreadyState = pid == null ? "down" : "unready";

@@ -106,7 +106,7 @@ final class ConfigValidator {
     for (int index = 0; index < nodes.size(); index++) {
       String host = nodes.get(index).getListenHost();
       checkValue(
-          host.matches("localhost|127(\\.\\d+){3}|::1"),
+          nodes.get(index).isOnLoopback(),
           "nodes/" + index + "/host",
           "'"
               + host

@@ -133,6 +133,10 @@ public record NodeConfig(
     return bindHost == null ? host : bindHost;
   }
 
+  public boolean isOnLoopback() {
+    return getListenHost().matches("localhost|127(\\.\\d+){3}|::1");
+  }
+
   /** Returns the local address to bind for one of this node's ports. */
   public InetSocketAddress getListenAddress(int listenPort) {
     return new InetSocketAddress(getListenHost(), listenPort);

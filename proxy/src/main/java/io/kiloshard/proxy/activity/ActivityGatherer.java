@@ -5,7 +5,6 @@ import io.kiloshard.core.activity.ShardActivity;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Address;
@@ -14,6 +13,7 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.proxy.registry.ProxyDirectory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +46,7 @@ public final class ActivityGatherer {
   private static final long QUEUE_TIMEOUT_SECONDS = 10;
 
   private final Supplier<ClusterConfig> config;
+  private final Supplier<ProxyDirectory> directory;
   private final Supplier<RoutingTable> routing;
   private final ControlClient client;
   private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
@@ -54,8 +55,12 @@ public final class ActivityGatherer {
   private final Map<Set<ActivitySection>, Integer> permitCounts = new ConcurrentHashMap<>();
 
   public ActivityGatherer(
-      Supplier<ClusterConfig> config, Supplier<RoutingTable> routing, ControlClient client) {
+      Supplier<ClusterConfig> config,
+      Supplier<ProxyDirectory> directory,
+      Supplier<RoutingTable> routing,
+      ControlClient client) {
     this.config = config;
+    this.directory = directory;
     this.routing = routing;
     this.client = client;
   }
@@ -89,19 +94,27 @@ public final class ActivityGatherer {
 
   public void interruptSessions(
       Collection<Integer> processIds, boolean terminates, List<String> warnings) {
-    List<NodeConfig> proxies = config.get().getNodes(Role.PROXY);
+    ProxyDirectory proxies = directory.get();
     Map<String, CompletableFuture<Boolean>> calls = new HashMap<>();
     processIds.stream()
-        .collect(Collectors.groupingBy(id -> proxies.get(SessionActivity.findProxyIndex(id))))
+        .collect(Collectors.groupingBy(SessionActivity::findProxyIndex))
         .forEach(
-            (proxy, ids) ->
-                calls.put(
-                    proxy.name(),
-                    startCall(
-                        proxy.getRpcAddress(),
-                        SessionActivity.INTERRUPT_METHOD,
-                        new SessionActivity.Interruption(ids, terminates),
-                        Boolean.class)));
+            (index, ids) ->
+                proxies
+                    .findProxy(index)
+                    .ifPresentOrElse(
+                        proxy ->
+                            calls.put(
+                                proxy.name(),
+                                startCall(
+                                    proxy.getRpcAddress(),
+                                    SessionActivity.INTERRUPT_METHOD,
+                                    new SessionActivity.Interruption(ids, terminates),
+                                    Boolean.class)),
+                        () ->
+                            warnings.add(
+                                "the proxy of the sessions %s is no longer registered"
+                                    .formatted(ids))));
     awaitReplies(calls, "its sessions may continue", warnings);
   }
 
@@ -173,7 +186,7 @@ public final class ActivityGatherer {
       boolean isNeeded, String method, Class<R> replyType) {
     Map<String, CompletableFuture<R>> calls = new LinkedHashMap<>();
     if (isNeeded) {
-      for (NodeConfig proxy : config.get().getNodes(Role.PROXY)) {
+      for (NodeConfig proxy : directory.get().listProxies()) {
         calls.put(proxy.name(), startCall(proxy.getRpcAddress(), method, new Empty(), replyType));
       }
     }

@@ -49,7 +49,7 @@ public record SessionActivity(
   /** Cancels the sessions' statements or, with {@code terminate}, closes their connections. */
   public record Interruption(List<Integer> processIds, boolean terminate) {}
 
-  /** Returns the index of a session's proxy among the configured proxies. */
+  /** Returns the index of a session's proxy in the {@code ProxyDirectory}. */
   public static int findProxyIndex(int processId) {
     return processId >>> SESSION_NUMBER_BITS;
   }

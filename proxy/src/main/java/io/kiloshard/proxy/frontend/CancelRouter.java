@@ -1,16 +1,15 @@
 package io.kiloshard.proxy.frontend;
 
-import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.proxy.activity.SessionActivity;
-import java.util.List;
+import io.kiloshard.proxy.registry.ProxyDirectory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,17 +21,17 @@ final class CancelRouter {
 
   private final ConnectionRegistry connections;
   private final ControlClient controlClient;
-  private volatile List<NodeConfig> proxies;
+  private final Supplier<ProxyDirectory> directory;
   private final Semaphore forwardPermits = new Semaphore(MAX_CONCURRENT_FORWARDS);
 
   CancelRouter(
-      ClusterConfig config,
+      Supplier<ProxyDirectory> directory,
       ConnectionRegistry connections,
       ControlClient controlClient,
       ControlMethods methods) {
     this.connections = connections;
     this.controlClient = controlClient;
-    proxies = config.getNodes(Role.PROXY);
+    this.directory = directory;
     methods.registerMethod(
         METHOD,
         CancelKey.class,
@@ -42,22 +41,17 @@ final class CancelRouter {
         });
   }
 
-  void setProxies(List<NodeConfig> newProxies) {
-    proxies = newProxies;
-  }
-
   /** Completes, on any thread, once the session has seen the request or cannot be reached. */
   CompletableFuture<Void> routeCancel(CancelKey key) {
     int proxyIndex = SessionActivity.findProxyIndex(key.processId());
     if (proxyIndex == connections.getProxyIndex()) {
       return connections.cancelStatement(key);
     }
-    List<NodeConfig> known = proxies;
-    if (proxyIndex >= known.size() || !forwardPermits.tryAcquire()) {
+    NodeConfig proxy = directory.get().findProxy(proxyIndex).orElse(null);
+    if (proxy == null || !forwardPermits.tryAcquire()) {
       return CompletableFuture.allOf();
     }
-    return CompletableFuture.runAsync(
-        () -> forwardCancel(known.get(proxyIndex), key), Thread::startVirtualThread);
+    return CompletableFuture.runAsync(() -> forwardCancel(proxy, key), Thread::startVirtualThread);
   }
 
   private void forwardCancel(NodeConfig proxy, CancelKey key) {

@@ -3,7 +3,6 @@ package io.kiloshard.proxy.frontend;
 import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
@@ -12,6 +11,7 @@ import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.proxy.activity.SessionActivity;
 import io.kiloshard.proxy.activity.StatementTotals;
+import io.kiloshard.proxy.registry.ProxyDirectory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -22,6 +22,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A proxy's SQL port. */
 public final class SqlListener {
@@ -34,21 +35,22 @@ public final class SqlListener {
   public SqlListener(
       ClusterConfig config,
       NodeConfig node,
+      int proxyIndex,
+      Supplier<ProxyDirectory> directory,
       ProxyLoops loops,
       Function<EventLoop, SessionServices> services,
       MeterRegistry registry,
       ControlMethods methods,
       ControlClient controlClient) {
     var connections =
-        new ConnectionRegistry(
-            config.getNodeIndex(node.name()), config.getInt(Setting.PROXY_MAX_CONNECTIONS));
+        new ConnectionRegistry(proxyIndex, config.getInt(Setting.PROXY_MAX_CONNECTIONS));
     var metrics = new StatementMetrics(registry, config.getLong(Setting.SLOW_QUERY_MILLIS));
     context =
         new ListenerContext(
             config.tls().createFrontendContext(),
             new Credentials(config),
             connections,
-            new CancelRouter(config, connections, controlClient, methods),
+            new CancelRouter(directory, connections, controlClient, methods),
             metrics,
             new MessageBudget(
                 config.getInt(Setting.MAX_MESSAGE_BYTES), Runtime.getRuntime().maxMemory()),
@@ -89,7 +91,6 @@ public final class SqlListener {
   /** As in PostgreSQL, a changed password ends no session. Those of a removed user end. */
   public void reloadConfig(ClusterConfig config) {
     context.credentials().reloadUsers(config.users());
-    context.cancelRouter().setProxies(config.getNodes(Role.PROXY));
     context.connections().runOnLoops(ClientConnection::closeIfUserRemoved);
   }
 

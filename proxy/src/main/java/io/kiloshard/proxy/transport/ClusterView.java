@@ -50,7 +50,7 @@ public final class ClusterView {
   final Set<Integer> stoppedShardIds = ConcurrentHashMap.newKeySet();
 
   final ClusterClock clock;
-  public final int proxyLoopCount;
+  public volatile int proxyLoopCount;
   final int outageWaitPercent;
   public final ClientPools clientPools = new ClientPools();
   final LongAdder pageFallbackCount = new LongAdder();
