@@ -122,3 +122,12 @@ Not run: twice the ceiling, 10 minutes at any rate, and a second run of the old 
 | The proxies of one host share their connections to an agent | 7.5 times the traffic on each link, so the pure ACKs end and requests coalesce. An [earlier trial](packets-per-operation.md) gained nothing, but had no grouping |
 | A move away from a slow machine gets a share of it | `rebalance` and `shard add` end |
 | Warm page caches and plans on a standby's agent | Shorter backlogs after a failover |
+
+## The third run
+
+Since the second, pages wait instead of querying all shards, and moves get a share of a slow source. One host has neither 64 shards behind each fallback nor VMs that lose CPU time in this way. The same layout should show:
+
+1. whether the collapses of the standard mix, `marketplace` and one huge merchant have ended;
+2. how the released 32eb72d9 does on the same VMs, which no run has measured;
+3. with 1 billion orders: the ceiling, twice that load, a long open loop, and a growth;
+4. a lost machine, and a verdict of `bench verify` under faults.
