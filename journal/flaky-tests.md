@@ -10,6 +10,7 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 | Test | Cause | Evidence | Fix |
 |---|---|---|---|
 | `AsynchronousCommitTest` | It awaited a row's waiters in the order of their requests. A sweep every 250 ms sends waiters that cannot be probed on to PostgreSQL, once the head has waited for 50 ms. PostgreSQL grants an updated row in no fixed order | 13 of 40 rounds were out of order under load | Each waiter commits when it gets the lock. Of two waiters, the one that gets it first is the committer |
+| `RpcTest.readsNoRequestWhileItsRepliesQueue` | Product. A server whose replies queue reads no heartbeats, and counts a decrease of its pending bytes instead. Netty lowers that total only at the end of a buffer, so a client that needed 3 s for one 64 MB frame was disconnected | One failure under load; `CoalescingWriterTest` fails without the fix | The pending bytes exclude the written part of a buffer |
 
 ## Recent cluster tests
 

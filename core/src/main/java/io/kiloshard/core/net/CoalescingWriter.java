@@ -112,7 +112,8 @@ public final class CoalescingWriter {
   /** Returns the number of appended bytes that the socket has not yet accepted. */
   public long getPendingBytes() {
     ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
-    return (outbound == null ? 0 : outbound.totalPendingWriteBytes())
+    // Netty's total includes all of a buffer until its last byte is written.
+    return (outbound == null ? 0 : outbound.totalPendingWriteBytes() - outbound.currentProgress())
         + (buffer == null ? 0 : buffer.readableBytes());
   }
 
