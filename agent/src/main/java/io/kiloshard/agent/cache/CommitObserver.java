@@ -146,7 +146,9 @@ public final class CommitObserver {
   /** Treats an overdue commit like a prepared part, so that only its partitions' pages wait. */
   private boolean tryMarkChanges(TransactionId id) {
     ObservedTransaction transaction = transactions.get(id);
-    if (transaction == null || !transaction.hasOnlyUnmarkedChanges() || hasOutdatedPlan(transaction)) {
+    if (transaction == null
+        || !transaction.hasOnlyUnmarkedChanges()
+        || hasOutdatedPlan(transaction)) {
       return false;
     }
     transaction.isSpannedTable = _ -> false;
@@ -324,8 +326,7 @@ public final class CommitObserver {
     transaction.keys.addKey(buckets, keyHash);
     transaction.changesCatalog |= write.changesCatalog();
     ShardReply clientReply = write.extractChanges(reply, cache.captures, transaction::addChange);
-    if (write.mayLockTables()
-        && (write.changesCatalog() || publisher.hasCachedRows())) {
+    if (write.mayLockTables() && (write.changesCatalog() || publisher.hasCachedRows())) {
       lockedTables
           .get()
           .thenAccept(

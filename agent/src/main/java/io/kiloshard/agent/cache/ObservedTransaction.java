@@ -30,7 +30,9 @@ final class ObservedTransaction {
   /** The shard keys on which a statement can see its writes or take its locks. */
   final WrittenKeys keys = new WrittenKeys();
 
-  /** Null until its commit has pending writes. Tests for a table that it wrote on several shards. */
+  /**
+   * Null until its commit has pending writes. Tests for a table that it wrote on several shards.
+   */
   @Nullable Predicate<TableName> isSpannedTable;
 
   /** Whether it may have changed any row of the shard. */

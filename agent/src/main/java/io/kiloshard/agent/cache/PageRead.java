@@ -329,7 +329,9 @@ final class PageRead {
           () -> {
             awaitsRefillPermit = false;
             hasRefillPermit = true;
-            return queries.isAnswered ? queries.refusePage(DECLINED) : readAfterPendingWrites(lookup);
+            return queries.isAnswered
+                ? queries.refusePage(DECLINED)
+                : readAfterPendingWrites(lookup);
           });
     }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));

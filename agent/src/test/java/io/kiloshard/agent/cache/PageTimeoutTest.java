@@ -61,7 +61,8 @@ class PageTimeoutTest {
     createIndexWithLags();
     ShardPublisher shard = simulation.shardPublishers.get(SLOW_SHARD_ID);
     BucketSet buckets = simulation.moves.findOwnedBuckets(SLOW_SHARD_ID);
-    PendingWrites.Entry slow = shard.addPendingWrite(buckets, Invalidations.ALL_TABLES, null, false);
+    PendingWrites.Entry slow =
+        shard.addPendingWrite(buckets, Invalidations.ALL_TABLES, null, false);
     simulation.runAllEvents();
     simulation.advanceTime(400);
     shard.removePendingWrite(slow);

@@ -47,7 +47,10 @@ public interface ScatterGateway {
     return this;
   }
 
-  /** Runs the replacement of a page of {@code sql} that agents have not returned, possibly after others. */
+  /**
+   * Runs the replacement of a page of {@code sql} that agents have not returned, possibly after
+   * others.
+   */
   <T> CompletableFuture<T> runPageFallback(String sql, Supplier<CompletableFuture<T>> read);
 
   /**
