@@ -34,8 +34,9 @@ Three such failures lead to a read of all shards. On a slow shard, ordinary comm
 | An indexed page that times out is requested again, unless the entries' query alone took 1.5 s | It changes only the next path |
 | A declined page omits its probe if that shard has answered the same probe of its proxy during the attempt | The probe's result is unused. It shows outages and locks, and a locked shard answers none |
 | A fallback keeps its permit for 5 s instead of 0.5 s against the same statement. Expired permits admitted at least 1,024 fallbacks a second, however slow the shards were | It only waits |
+| A shared page reads all shards after three attempts with a later commit. Before, one sufficed after two lapses | It changes only the next path |
 
-The first three were not measured apart. **The limits of 512 do not bind on one host**, so only unit tests show the fourth and the last.
+The first three were not measured apart. **The limits of 512 do not bind on one host**, so only unit tests show the fourth and the seventh. The last came after the measurements.
 
 | Rejected | Reason |
 |---|---|

@@ -32,9 +32,6 @@ import java.util.function.Supplier;
  * replies are never combined with those of single shards. See journal/page-cache-isolation.md.
  */
 public final class AgentPageReader {
-  /** After this many attempts that may show commits out of order, the statement starts again. */
-  private static final int MAX_UNORDERED_ATTEMPT_COUNT = 3;
-
   /** The margin for clocks with different rates, as for leases. */
   private static final double CLOCK_RATE_MARGIN = 1.1;
 
@@ -114,7 +111,7 @@ public final class AgentPageReader {
       BucketSet buckets, ScatterGateway.PageMerge merge, PageRetryBudget budget) {
     if (isRetryable && unavailableBuckets.isEmpty()) {
       if (isUnordered
-          && (budget.getRejectionCount() + 1 >= MAX_UNORDERED_ATTEMPT_COUNT
+          && (!budget.tryConsumeUnorderedAttempt()
               || dispatcher.getValidator().findEarlierOrderCheck() != null)) {
         // Queries of all shards would meet the same commits, so only a cut can help.
         dispatcher.getValidator().hasOrderConflict = true;

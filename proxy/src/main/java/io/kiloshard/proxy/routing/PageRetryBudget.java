@@ -19,6 +19,9 @@ final class PageRetryBudget {
    */
   private static final int MIN_PROBE_COUNT = 7;
 
+  /** After this many attempts that may show commits out of order, the statement starts again. */
+  private static final int MAX_UNORDERED_ATTEMPT_COUNT = 3;
+
   /** Beyond the minimums, a shared page is requested again only until it is this old. */
   private static final long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -29,16 +32,13 @@ final class PageRetryBudget {
   /** Omits the attempts that found a shard unavailable, such as during a failover. */
   private int rejectionCount;
 
+  private int unorderedCount;
   private int probeCount;
 
   PageRetryBudget(boolean isShared, int shardCount, long startNanos) {
     this.isShared = isShared;
     this.shardCount = shardCount;
     this.startNanos = startNanos;
-  }
-
-  int getRejectionCount() {
-    return rejectionCount;
   }
 
   boolean isUnused() {
@@ -49,6 +49,15 @@ final class PageRetryBudget {
   boolean tryConsumeAttempt(long nowNanos) {
     return ++rejectionCount < (isShared ? MIN_SHARED_ATTEMPT_COUNT : MIN_ATTEMPT_COUNT)
         || isCheaperThanFallback(nowNanos);
+  }
+
+  /**
+   * Must precede {@link #tryConsumeAttempt} if the attempt may show commits out of order. A shared
+   * page's other rejections do not count, because a slow shard's lapses cause many.
+   */
+  boolean tryConsumeUnorderedAttempt() {
+    unorderedCount++;
+    return (isShared ? unorderedCount : rejectionCount + 1) < MAX_UNORDERED_ATTEMPT_COUNT;
   }
 
   /** Counts a declined attempt, and returns whether a probe and another attempt are allowed. */

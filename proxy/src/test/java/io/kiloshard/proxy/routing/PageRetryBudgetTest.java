@@ -29,6 +29,21 @@ class PageRetryBudgetTest {
     assertThat(countRetries(declined::tryConsumeProbe, nowNanos)).isEqualTo(expectedProbeCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0, 2", "false, 2, 0", "true, 0, 2", "true, 2, 2"})
+  void otherRejectionsOfASharedPageLeaveItsUnorderedAttempts(
+      boolean isShared, int otherRejectionCount, int expectedRetryCount) {
+    var budget = new PageRetryBudget(isShared, 64, 0);
+    for (int index = 0; index < otherRejectionCount; index++) {
+      budget.tryConsumeAttempt(0);
+    }
+
+    assertThat(
+            countRetries(
+                nanos -> budget.tryConsumeUnorderedAttempt() && budget.tryConsumeAttempt(nanos), 0))
+        .isEqualTo(expectedRetryCount);
+  }
+
   private static int countRetries(LongPredicate retry, long nowNanos) {
     int retryCount = 0;
     while (retryCount < 1_000 && retry.test(nowNanos)) {
