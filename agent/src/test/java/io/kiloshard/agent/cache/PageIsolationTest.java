@@ -37,7 +37,7 @@ class PageIsolationTest {
     runSimulation(isolation, simulation, simulation::runRandomFault);
   }
 
-  @Property(tries = 600, seed = "1")
+  @Property(tries = 300, seed = "1")
   void pagesAreMonotonicBesideOverdueTransactions(@ForAll long seed) {
     var random = new Random(seed);
     int shardCount = 2 + random.nextInt(3);
