@@ -19,3 +19,7 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 | `StreamFaultTest` | The consumer notices its proxy's crash after 20 s, and by then bucket 0 can have moved to a shard with other OIDs | [Traced and forced](bugs/replayed-change-has-other-oid.md) | Each OID is compared with the home shard's catalog |
 
 ## Older cluster tests, timed tests and the harness
+
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| Any test that crashes a shard or restores a copied disk | Product. `postmaster.pid` and the socket's lock file keep the lost server's PID, and PostgreSQL refuses to start while any process of its account has that PID. With 32,768 PIDs, a busy test host reuses each one about every 95 s. A reboot of a host with several shards is the likelier case in production | Found by reading, and not seen by chance. `SupervisorTest.startsAShardWhoseLockFilesHaveThePidOfAnotherServer` forces it, and fails without the fix | The launcher deletes a lock file whose PID has another working directory |

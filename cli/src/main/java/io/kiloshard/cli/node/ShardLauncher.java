@@ -92,6 +92,7 @@ public final class ShardLauncher {
   /** Writes the node's configuration files and returns its postgres command. */
   public ProcessBuilder prepareProcess(NodeConfig node) throws IOException {
     OrphanedBackends.killOrphans(config.getNodeDirectory(node.name()));
+    StaleLockFiles.deleteFiles(config, node);
     PostgresInstallation installation = PostgresInstallation.findInstallation(config, node);
     var replica = new ReplicaDirectory(config, installation, node.name());
     replica.runRestartRequest();

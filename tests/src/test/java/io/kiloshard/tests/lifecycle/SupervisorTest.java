@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.OutputStream;
@@ -103,6 +105,30 @@ class SupervisorTest {
     local.startNodes(List.of(node));
 
     assertThat(cluster.getDirectory().resolve(node.name())).doesNotExist();
+  }
+
+  /** After a crash, and above all a reboot, another server can get the PID of the lost one. */
+  @Test
+  void startsAShardWhoseLockFilesHaveThePidOfAnotherServer() throws Exception {
+    ClusterConfig config = cluster.getConfig();
+    List<Path> lockFiles =
+        List.of(
+            config.getNodeDirectory("shard-0").resolve("postmaster.pid"),
+            config
+                .getSocketDirectory()
+                .resolve(".s.PGSQL.%d.lock".formatted(config.getNode("shard-0").port())));
+    try (TestPostgres other = TestPostgres.start()) {
+      String otherPid =
+          Files.readAllLines(other.getDirectory().resolve("postmaster.pid")).getFirst();
+      cluster.crashNode("shard-0");
+      for (Path file : lockFiles) {
+        Files.writeString(file, Files.readString(file).replaceFirst("\\d+", otherPid));
+      }
+
+      cluster.runCommand("node", "start", "shard-0");
+
+      cluster.waitUntilReady();
+    }
   }
 
   @Test
