@@ -16,5 +16,6 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 | Test | Cause | Evidence | Fix |
 |---|---|---|---|
 | `StreamFaultTest` | The consumer notices its proxy's crash after 20 s, and by then bucket 0 can have moved to a shard with other OIDs | [Traced and forced](bugs/replayed-change-has-other-oid.md) | Each OID is compared with the home shard's catalog |
+| `ChangeStreamTest.hidesTheDeletionOfAMovesCopiesUnderANewPrimaryKey` | It took any lock waiter for the cleanup, but the creation of the move's slot also waits for each open write transaction | Failed with such a transaction on the source, and passes with it now | It waits for a waiter on the locked table |
 
 ## Older cluster tests, timed tests and the harness
