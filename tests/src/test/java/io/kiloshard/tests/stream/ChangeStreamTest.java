@@ -273,7 +273,8 @@ class ChangeStreamTest {
           CompletableFuture.runAsync(
               () -> cluster.runCommand("bucket", "move", bucket, "--to", "shard-1"));
       // The move's slot can wait for a transaction's lock before that.
-      String selectWaits = "SELECT FROM pg_locks WHERE relation = 'test.orders'::regclass AND NOT granted";
+      String selectWaits =
+          "SELECT FROM pg_locks WHERE relation = 'test.orders'::regclass AND NOT granted";
       waitUntil("the cleanup waits", () -> !queryRows(source, selectWaits).isEmpty());
       assertThat(cluster.queryShards("SELECT FROM test.tickets")).hasSize(2);
       executeSql(connection, "ALTER TABLE tickets ADD PRIMARY KEY (id)");
