@@ -57,7 +57,7 @@ public final class ConfigWatcher {
     if (!Arrays.equals(content, Files.readAllBytes(file))) {
       return;
     }
-    List<UserConfig> users = changed.users().stream().map(this::keepAccess).toList();
+    List<UserConfig> users = changed.users().stream().filter(this::canAdmitUser).map(this::keepAccess).toList();
     ClusterConfig reloaded =
         config.withUsers(users).withNodes(changed.nodes()).withExtensions(changed.extensions());
     if (!reloaded.equals(config)) {
@@ -66,6 +66,16 @@ public final class ConfigWatcher {
       LOG.info("Reloaded the users {} from {}", users, file);
     }
     appliedContent = content;
+  }
+
+  /** A removed user that returns with another access level would get its former rights. */
+  private boolean canAdmitUser(UserConfig user) {
+    if (config.findUser(user.name()).isPresent()
+        || accessByUser.getOrDefault(user.name(), user.access()) == user.access()) {
+      return true;
+    }
+    LOG.warn("User {} had another access level, and cannot log in until this node restarts", user.name());
+    return false;
   }
 
   private UserConfig keepAccess(UserConfig user) {

@@ -56,6 +56,25 @@ class ConfigWatcherTest {
         .containsExactly(List.of(new UserConfig("owner", "changed", AccessLevel.MIGRATION)));
   }
 
+  @Test
+  void admitsRemovedUserAgainOnlyWithItsFormerAccessLevel() throws IOException {
+    var shop = new UserConfig("shop", "secret", AccessLevel.APPLICATION);
+    reloadUsers(OWNER, shop);
+    reloadUsers(OWNER);
+
+    reloadUsers(OWNER, new UserConfig("shop", "changed", AccessLevel.READ_ONLY));
+    assertThat(reloads.getLast()).containsExactly(OWNER);
+
+    reloadUsers(OWNER, shop);
+    assertThat(reloads.getLast()).containsExactly(OWNER, shop);
+  }
+
+  private void reloadUsers(UserConfig... users) throws IOException {
+    writeUsers(users);
+    watcher.checkFile();
+    watcher.checkFile();
+  }
+
   private void writeUsers(UserConfig... users) throws IOException {
     ConfigFile.writeConfig(file, config.withUsers(List.of(users)));
   }
