@@ -86,6 +86,11 @@ public final class ShardExecutor {
   }
 
   private void executeRequest(Object origin, ShardRequest request, Consumer<ShardReply> finalSink) {
+    // An exchange task can continue after the close hook has answered all pending requests.
+    if (!shard.runtime().isOpen()) {
+      finalSink.accept(new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE));
+      return;
+    }
     RequestRegistry requests = shard.requests();
     var replySink = new CommitRecordWait(shard, request, finalSink);
     switch (request) {
