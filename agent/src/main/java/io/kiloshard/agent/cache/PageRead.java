@@ -58,10 +58,8 @@ final class PageRead {
   /** Whether a {@link DeepPage} has proved that, whichever commits its queries have reported. */
   private boolean hasOrderedCommits;
 
-  /** Set at the request's timeout, after which nothing waits for its rows. */
-  boolean isAnswered;
-
   private @Nullable IndexRead indexRead;
+  private @Nullable DeepPage deepPage;
 
   PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
     this.cache = cache;
@@ -78,10 +76,17 @@ final class PageRead {
     return queries.queryCount;
   }
 
+  void markAnswered() {
+    queries.isAnswered = true;
+  }
+
   /** Names the slow shards, so that the proxy waits for those and queries no other. */
   ShardReply createTimeoutReply() {
     if (indexRead != null) {
-      return new ShardReply.PageDeclined(indexRead.getAwaitedBuckets());
+      return new ShardReply.PageDeclined(indexRead.findAwaitedBuckets());
+    }
+    if (deepPage != null) {
+      return new ShardReply.PageDeclined(deepPage.getStaleBuckets());
     }
     if (awaitsRefillPermit) {
       // The proxy's own queries would cost as much as the refill, and fill nothing.
@@ -151,8 +156,8 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readIndex(PageCall.IndexLookup lookup) {
-    indexRead = new IndexRead(cache, source, plan, request, queries, lookup);
-    return indexRead.readPage(getTableSlot());
+    indexRead = new IndexRead(cache, source, plan, request, queries, lookup, getTableSlot());
+    return indexRead.readPage();
   }
 
   /** The proxy's own comparison of an age has the round trip as its margin of error. */
@@ -235,18 +240,8 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readFromShards() {
-    return (policy.isShared() ? readDeepPage() : queryAllShards())
+    return (policy.isShared() ? readDeepPage() : queries.createPageMerge().readAllShards())
         .thenApply(rows -> rows.copyRows(0, request.rowCount()));
-  }
-
-  private CompletableFuture<SortedRows> queryAllShards() {
-    return queries
-        .createMerge(
-            queries.createReader(request.call().query().statement(), request.call().parameters()),
-            /* hasBucketColumn= */ false,
-            request.rowCount(),
-            request.rowCount())
-        .readAllShards();
   }
 
   /** Leaves the page to a global index or the proxy unless a {@link DeepPage} can validate it. */
@@ -254,12 +249,12 @@ final class PageRead {
     DeepPage page =
         request.call().indexLookup() != null
             ? null
-            : DeepPage.tryObserve(cache, source, plan, request);
+            : DeepPage.tryObserve(cache, source, plan, request, queries);
     if (page == null) {
       return queries.refusePage(DECLINED);
     }
-    awaitedListing = null;
-    return queryAllShards()
+    deepPage = page;
+    return page.readRows(queries)
         .thenCompose(
             rows ->
                 page.validatePage(rows)
@@ -334,7 +329,9 @@ final class PageRead {
           () -> {
             awaitsRefillPermit = false;
             hasRefillPermit = true;
-            return isAnswered ? queries.refusePage(DECLINED) : readAfterPendingWrites(lookup);
+            return queries.isAnswered
+                ? queries.refusePage(DECLINED)
+                : readAfterPendingWrites(lookup);
           });
     }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
