@@ -20,7 +20,8 @@ class ClosedExecutorTest extends AgentFixture {
   void refusesAFetchThatArrivesAfterTheRuntimeHasClosed() {
     Participation transaction = TestProxy.createTransaction();
     ShardCall query = ShardCall.ofText(Access.READ, "SELECT generate_series(1, 10)");
-    var firstRows = (ShardReply.Completed) proxy.sendCall(transaction, query.withFetchSize(1)).join();
+    var firstRows =
+        (ShardReply.Completed) proxy.sendCall(transaction, query.withFetchSize(1)).join();
     ShardRuntime runtime = agent.getRuntime();
     ShardExecutor executor = runtime.getService(ShardExecutor.class);
     var fetch = new ShardRequest.Fetch(0, transaction.id(), firstRows.portalId(), 0, 1);
@@ -30,7 +31,6 @@ class ClosedExecutorTest extends AgentFixture {
     runtime.restart("the test closes it");
     runtime.getEventLoop().execute(() -> executor.handleRequest(this, fetch, reply::complete));
 
-    assertThat(TestProxy.awaitText(reply.orTimeout(30, TimeUnit.SECONDS)))
-        .isEqualTo("UNAVAILABLE");
+    assertThat(TestProxy.awaitText(reply.orTimeout(30, TimeUnit.SECONDS))).isEqualTo("UNAVAILABLE");
   }
 }

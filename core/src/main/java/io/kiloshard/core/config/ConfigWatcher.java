@@ -57,7 +57,8 @@ public final class ConfigWatcher {
     if (!Arrays.equals(content, Files.readAllBytes(file))) {
       return;
     }
-    List<UserConfig> users = changed.users().stream().filter(this::canAdmitUser).map(this::keepAccess).toList();
+    List<UserConfig> users =
+        changed.users().stream().filter(this::canAdmitUser).map(this::keepAccess).toList();
     ClusterConfig reloaded =
         config.withUsers(users).withNodes(changed.nodes()).withExtensions(changed.extensions());
     if (!reloaded.equals(config)) {
@@ -74,7 +75,9 @@ public final class ConfigWatcher {
         || accessByUser.getOrDefault(user.name(), user.access()) == user.access()) {
       return true;
     }
-    LOG.warn("User {} had another access level, and cannot log in until this node restarts", user.name());
+    LOG.warn(
+        "User {} had another access level, and cannot log in until this node restarts",
+        user.name());
     return false;
   }
 
