@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.concurrent.KeyedReadLimiter;
 import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;
@@ -49,7 +50,13 @@ final class ChangeSubscriber {
   /** {@code confirmation} completes once all publishers report the lags, or at a timeout. */
   private record IndexWatch(int tableSlot, CompletableFuture<Void> confirmation) {}
 
+  /** A lock on one table must not delay the queries of another. */
+  private record ShardTable(int shardId, int tableSlot) {}
+
   private static final long REFRESH_PERMIT_MILLIS = 500;
+
+  /** Outlasts a page, so that its repetition does not add to the queries in a shard's backlog. */
+  private static final long INDEX_QUERY_PERMIT_MILLIS = 5_000;
 
   final WitnessQuorum witnesses;
   final RevocationBackoff backoff;
@@ -57,10 +64,12 @@ final class ChangeSubscriber {
 
   private final BatchThrottle throttle;
   private final ReadLimiter refreshes;
+  private final KeyedReadLimiter<ShardTable> indexQueries;
 
   final EventLoop loop;
   final PageCache cache;
   final SubscriberNetwork network;
+  final SharedPageMetrics metrics;
   private final Runnable leaseListener;
   private final Set<LoopAddress> connectedAgents = new HashSet<>();
   final IntObjectHashMap<HeldLease> leases = new IntObjectHashMap<>();
@@ -71,21 +80,29 @@ final class ChangeSubscriber {
   private long lastUseNanos;
   private long nextDiscoveryNanos;
   private long batchCount;
-  private long suspensionCount;
+  private long clock;
+  private long suspensionTime;
+  private long interruptionTime;
   private int lastSubscriptionId;
   private boolean isWitnessUpdateScheduled;
   int unconfirmedIndexWatchCount;
 
   /** {@code leaseListener} runs when a lease becomes valid or changes. */
   ChangeSubscriber(
-      EventLoop loop, PageCache cache, SubscriberNetwork network, Runnable leaseListener) {
+      EventLoop loop,
+      PageCache cache,
+      SubscriberNetwork network,
+      SharedPageMetrics metrics,
+      Runnable leaseListener) {
     this.loop = loop;
     refreshes = new ReadLimiter(loop, REFRESH_PERMIT_MILLIS);
+    indexQueries = new KeyedReadLimiter<>(loop, INDEX_QUERY_PERMIT_MILLIS);
     witnesses = new WitnessQuorum(loop, this::applyRevocation);
     backoff = new RevocationBackoff(loop.ticker().nanoTime());
     throttle = new BatchThrottle(loop.ticker().nanoTime());
     this.cache = cache;
     this.network = network;
+    this.metrics = metrics;
     this.leaseListener = leaseListener;
     nextDiscoveryNanos = loop.ticker().nanoTime();
     cache.setCreationListener(
@@ -101,16 +118,37 @@ final class ChangeSubscriber {
     return refreshes.runRead(ReadLimiter.computeLoopLimit(pollers.size()), read);
   }
 
+  /** A slow shard lags for longer, so more pages need it. */
+  <T> CompletableFuture<T> runIndexQuery(
+      int shardId, int tableSlot, Supplier<CompletableFuture<T>> query) {
+    return indexQueries.runRead(
+        new ShardTable(shardId, tableSlot), ReadLimiter.computeLoopLimit(pollers.size()), query);
+  }
+
   long getBatchCount() {
     return batchCount;
   }
 
-  /** A page is invalid if this has changed between its start and its confirmation. */
-  long getSuspensionCount() {
-    return suspensionCount;
+  /** Returns the logical time, which orders the starts of pages among the publishers' reports. */
+  long getClock() {
+    return clock;
   }
 
-  /** Completes once {@link #getSuspensionCount} includes every revocation until now. */
+  long advanceClock() {
+    return ++clock;
+  }
+
+  /** Returns when all leases were last suspended, which invalidates every page in progress. */
+  long getSuspensionTime() {
+    return suspensionTime;
+  }
+
+  /** Returns the latest lapse or revocation in any {@link PublisherHistory}. */
+  long getInterruptionTime() {
+    return interruptionTime;
+  }
+
+  /** Completes once the leases and their histories reflect every revocation until now. */
   CompletableFuture<Void> awaitRevocations() {
     CompletableFuture<Void> confirmation = witnesses.awaitRevocations();
     if (!confirmation.isDone()) {
@@ -144,7 +182,7 @@ final class ChangeSubscriber {
     if (witnesses.updateMembers(
         connections,
         network.listWitnessCandidates().stream().filter(responsive::contains).toList())) {
-      suspensionCount++;
+      suspensionTime = advanceClock();
       pollers.forEach(ChangePoller::beginTerm);
     }
   }
@@ -157,7 +195,7 @@ final class ChangeSubscriber {
       }
     }
     // A page may have used the leases before the subscription ended.
-    suspensionCount++;
+    suspensionTime = advanceClock();
   }
 
   /** Returns the shard's newest lease, which may have expired. */
@@ -247,8 +285,10 @@ final class ChangeSubscriber {
         throttle.recordBatch(nowNanos));
   }
 
-  void recordSuspension() {
-    suspensionCount++;
+  /** Returns the time of a lapse or revocation of one publisher's leases. */
+  long recordInterruption() {
+    interruptionTime = advanceClock();
+    return interruptionTime;
   }
 
   /** Must be called once a poller has applied a batch. */
