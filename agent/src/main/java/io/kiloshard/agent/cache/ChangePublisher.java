@@ -118,7 +118,7 @@ public final class ChangePublisher {
   CompletableFuture<Void> publishPendingWrite(PendingWrites.Entry entry) {
     CompletableFuture<Void> delivery = Deliveries.DELIVERED;
     for (Subscription subscription : subscriptions) {
-      if (isWatched(entry.write, subscription)) {
+      if (isWatched(entry, subscription)) {
         if (entry.isPending()) {
           subscription.addLateWrite(entry.write);
         }
@@ -131,19 +131,20 @@ public final class ChangePublisher {
   List<ChangeBatch.PendingWrite> listPendingWrites(Subscription subscription) {
     var writes = new ArrayList<ChangeBatch.PendingWrite>();
     for (PendingWrites.Entry entry : pendingWrites.keySet()) {
-      if (isWatched(entry.write, subscription)) {
+      if (isWatched(entry, subscription)) {
         writes.add(entry.write);
       }
     }
     return writes;
   }
 
-  private boolean isWatched(ChangeBatch.PendingWrite write, Subscription subscription) {
+  private boolean isWatched(PendingWrites.Entry entry, Subscription subscription) {
+    ChangeBatch.PendingWrite write = entry.write;
     Long partitionHash = write.partitionHash();
     return subscription.watchesTable(write.tableSlot())
         && (partitionHash == null
             || getWatchers(partitionHash).contains(subscription)
-            || getWatchers(IndexLags.getWatchHash(write.tableSlot(), partitionHash))
+            || !entry.isCoveredByLag && getWatchers(IndexLags.getWatchHash(write.tableSlot(), partitionHash))
                 .contains(subscription));
   }
 

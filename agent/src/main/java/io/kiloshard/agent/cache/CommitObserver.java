@@ -211,6 +211,7 @@ public final class CommitObserver {
       for (Change change : transaction.changes) {
         applyChange(change, transaction.findCommitOrder(change, getNanos()));
       }
+      transaction.pinnedLags.unpinLags();
       transaction.commitMarks.forEach(publisher::removePendingWrite);
       transaction.lockMarks.values().forEach(publisher::removePendingWrite);
       transaction.lockMarks.keySet().forEach(schemaLocks::removeLock);
@@ -299,7 +300,7 @@ public final class CommitObserver {
   }
 
   private ObservedTransaction getTransaction(TransactionId id) {
-    return transactions.computeIfAbsent(id, _ -> new ObservedTransaction());
+    return transactions.computeIfAbsent(id, _ -> new ObservedTransaction(publisher.getIndexBacklog()));
   }
 
   private void observeReply(ObservedWrite write, ShardReply reply, Consumer<ShardReply> replySink) {
@@ -376,7 +377,8 @@ public final class CommitObserver {
               getWrittenBuckets(change.write().request()),
               Invalidations.getTableSlot(table),
               change.partitionHash(),
-              isSpannedTable.test(table)));
+              isSpannedTable.test(table),
+              transaction.pinnedLags.findDelivery(change)));
     }
   }
 

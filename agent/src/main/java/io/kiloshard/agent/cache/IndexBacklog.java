@@ -29,14 +29,18 @@ public final class IndexBacklog {
    */
   record IndexedTable(boolean hasReadyIndex, Set<Long> splitHashes) {}
 
-  private static final class Lag {
-    final long watchHash;
+  /** The lag of one partition. */
+  static final class Lag {
+    private final long watchHash;
     CompletableFuture<Void> delivery = Deliveries.DELIVERED;
 
-    /** The round that ends it. */
-    long round;
+    /** The round that ends it, or 0 while only its pins keep it. */
+    private long round;
 
-    Lag(long watchHash) {
+    /** The open or prepared transactions during which it must not end. */
+    private int pinCount;
+
+    private Lag(long watchHash) {
       this.watchHash = watchHash;
     }
   }
@@ -77,7 +81,9 @@ public final class IndexBacklog {
 
   /** Completes once a round is needed. */
   public CompletableFuture<Void> awaitChange() {
-    return hasShardLag() || !lagsByPartition.isEmpty() ? Deliveries.DELIVERED : change;
+    return hasShardLag() || lagsByPartition.values().stream().anyMatch(lag -> lag.round > 0)
+        ? Deliveries.DELIVERED
+        : change;
   }
 
   /** Returns the number of lagging partitions, or the maximum if the whole shard lags. */
@@ -118,7 +124,7 @@ public final class IndexBacklog {
     boolean hadShardLag = hasShardLag();
     drainedSchemaVersion = roundSchemaVersion;
     shardLagRound = shardLagRound > round ? shardLagRound : 0;
-    endPartitionLags(round);
+    endPartitionLags();
     if (hadShardLag && !hasShardLag()) {
       publisher.replaceLeases();
     }
@@ -159,6 +165,35 @@ public final class IndexBacklog {
     change.complete(null);
   }
 
+  /**
+   * Makes a partition lag until {@link #unpinLag}. Returns null if it has no entries, or if so many
+   * partitions lag that pins could cause a lag of the whole shard.
+   */
+  @Nullable Lag tryPinLag(TableName table, long partitionHash) {
+    IndexedTable indexed = indexedTables.get().get(table);
+    if (isClosed
+        || indexed == null
+        || !indexed.hasReadyIndex()
+        || indexed.splitHashes().contains(partitionHash)
+        || lagsByPartition.size() >= MAX_PARTITION_COUNT / 2) {
+      return null;
+    }
+    long watchHash = getWatchHash(table, partitionHash);
+    Lag lag = lagsByPartition.computeIfAbsent(partitionHash, hash -> beginLag(watchHash, hash));
+    if (lag.watchHash != watchHash) {
+      return null;
+    }
+    lag.pinCount++;
+    return lag;
+  }
+
+  /** The lag lasts until the end of the next round, which reads the transaction's records. */
+  void unpinLag(Lag lag) {
+    lag.pinCount--;
+    lag.round = round + 1;
+    change.complete(null);
+  }
+
   /** Sends a new watcher the lags that have already begun. */
   void replayLags(Subscription subscription, long watchHash) {
     lagsByPartition.forEach(
@@ -177,7 +212,8 @@ public final class IndexBacklog {
   void close() {
     isClosed = true;
     addShardLag(Long.MAX_VALUE);
-    endPartitionLags(Long.MAX_VALUE);
+    lagsByPartition.forEach(this::publishLagEnd);
+    lagsByPartition.clear();
   }
 
   /** Completes once the partition's watchers know of the lag. */
@@ -191,17 +227,26 @@ public final class IndexBacklog {
       if (lagsByPartition.size() == MAX_PARTITION_COUNT) {
         return addShardLag(endRound);
       }
-      lag = new Lag(IndexLags.getWatchHash(Invalidations.getTableSlot(table), partitionHash));
+      lag = beginLag(getWatchHash(table, partitionHash), partitionHash);
       lagsByPartition.put(partitionHash, lag);
-      for (Subscription watcher : publisher.getWatchers(lag.watchHash)) {
-        lag.delivery =
-            Deliveries.combine(
-                lag.delivery,
-                watcher.publishChange(new ChangeBatch.IndexLag(shardId, partitionHash, true)));
-      }
     }
     lag.round = Math.max(lag.round, endRound);
     return lag.delivery;
+  }
+
+  private static long getWatchHash(TableName table, long partitionHash) {
+    return IndexLags.getWatchHash(Invalidations.getTableSlot(table), partitionHash);
+  }
+
+  private Lag beginLag(long watchHash, long partitionHash) {
+    var lag = new Lag(watchHash);
+    for (Subscription watcher : publisher.getWatchers(watchHash)) {
+      lag.delivery =
+          Deliveries.combine(
+              lag.delivery,
+              watcher.publishChange(new ChangeBatch.IndexLag(shardId, partitionHash, true)));
+    }
+    return lag;
   }
 
   private CompletableFuture<Void> addShardLag(long endRound) {
@@ -215,19 +260,27 @@ public final class IndexBacklog {
     return shardLagDelivery;
   }
 
-  /** A late end costs only a query, so it travels with the next batch. */
-  private void endPartitionLags(long lastRound) {
+  private void endPartitionLags() {
     lagsByPartition
         .entrySet()
         .removeIf(
             entry -> {
-              if (entry.getValue().round > lastRound) {
+              Lag lag = entry.getValue();
+              if (lag.round > round) {
                 return false;
               }
-              for (Subscription watcher : publisher.getWatchers(entry.getValue().watchHash)) {
-                watcher.queueChange(new ChangeBatch.IndexLag(shardId, entry.getKey(), false));
+              lag.round = 0;
+              if (lag.pinCount == 0) {
+                publishLagEnd(entry.getKey(), lag);
               }
-              return true;
+              return lag.pinCount == 0;
             });
+  }
+
+  /** A late end costs only a query, so it travels with the next batch. */
+  private void publishLagEnd(long partitionHash, Lag lag) {
+    for (Subscription watcher : publisher.getWatchers(lag.watchHash)) {
+      watcher.queueChange(new ChangeBatch.IndexLag(shardId, partitionHash, false));
+    }
   }
 }

@@ -21,6 +21,8 @@ final class ObservedTransaction {
 
   final List<Change> changes = new ArrayList<>(2);
 
+  final PinnedLags pinnedLags;
+
   /** The pending writes of a two-phase or overdue commit in progress. */
   final List<PendingWrites.Entry> commitMarks = new ArrayList<>(0);
 
@@ -43,6 +45,10 @@ final class ObservedTransaction {
 
   /** Null until its last step begins. It holds the locks of its rows until then. */
   @Nullable CommitOrder commitOrder;
+
+  ObservedTransaction(IndexBacklog backlog) {
+    pinnedLags = new PinnedLags(backlog);
+  }
 
   /** The marks of a two-phase commit make pages wait, so replies need not. */
   boolean needsReplyFence() {
@@ -74,6 +80,7 @@ final class ObservedTransaction {
       changes.clear();
     } else if (changes.size() < MAX_PARTITION_CHANGE_COUNT && change.partitionHash() != null) {
       changes.add(change);
+      pinnedLags.pinLag(change);
     } else if (changes.stream().noneMatch(other -> coversTableChange(other, change))) {
       changes.add(new Change(change.write(), change.table(), null, null));
     }

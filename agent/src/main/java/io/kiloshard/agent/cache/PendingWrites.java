@@ -33,6 +33,10 @@ final class PendingWrites {
   /** A registered write. */
   final class Entry {
     final PendingWrite write;
+
+    /** In a publisher, whether the watchers of the write's index need not learn of it. */
+    boolean isCoveredByLag;
+
     private final long startNanos = loop.ticker().nanoTime();
     private @Nullable CompletableFuture<Void> endOrTimeout;
     private boolean isPending = true;

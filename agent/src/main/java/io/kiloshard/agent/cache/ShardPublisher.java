@@ -232,8 +232,25 @@ public final class ShardPublisher {
   /** Registers a write, whose delivery {@link #awaitPendingWrites} reports. */
   PendingWrites.Entry addPendingWrite(
       BucketSet buckets, int tableSlot, @Nullable Long partitionHash, boolean spansShards) {
+    return addPendingWrite(buckets, tableSlot, partitionHash, spansShards, /* lagDelivery= */ null);
+  }
+
+  /**
+   * With a {@code lagDelivery} from {@link PinnedLags}, that lag informs the index's watchers. They
+   * still need a write that spans shards, to reject the pages that could show only a part of it.
+   */
+  PendingWrites.Entry addPendingWrite(
+      BucketSet buckets,
+      int tableSlot,
+      @Nullable Long partitionHash,
+      boolean spansShards,
+      @Nullable CompletableFuture<Void> lagDelivery) {
     PendingWrites.Entry entry =
         publisher.addPendingWrite(this, buckets, tableSlot, partitionHash, spansShards);
+    if (lagDelivery != null && !spansShards) {
+      entry.isCoveredByLag = true;
+      addDelivery(lagDelivery);
+    }
     addDelivery(publisher.publishPendingWrite(entry));
     return entry;
   }

@@ -40,6 +40,9 @@ final class PageIsolationSimulation {
   /** Whether key 6 is written by a transaction on one shard instead. */
   boolean hasLocalTransactions;
 
+  /** Whether a part that writes another table reveals each transaction before the others commit. */
+  private boolean hasOtherTablePart;
+
   PageIsolationSimulation(PageSimulation simulation) {
     this.simulation = simulation;
     simulation.queryFence = this::passFences;
@@ -48,6 +51,12 @@ final class PageIsolationSimulation {
       simulation.bucketByKey.put(key, (int) key * 2 / 3 % simulation.moves.getBucketCount());
       seenValues.put(key, 0L);
     }
+  }
+
+  /** Makes each transaction write the pages' table on one shard, as a checkout does. */
+  void useCheckoutTransactions() {
+    hasOtherTablePart = true;
+    PAIRED_KEYS.forEach(key -> simulation.bucketByKey.put(key, 0));
   }
 
   void runRandomStep() {
@@ -94,7 +103,15 @@ final class PageIsolationSimulation {
     }
     CompletableFuture<Void> decision =
         CompletableFuture.allOf(prepared.toArray(CompletableFuture<?>[]::new))
-            .thenCompose(_ -> simulation.awaitEvent());
+            .thenCompose(_ -> simulation.awaitEvent())
+            .thenRun(
+                () -> {
+                  if (hasOtherTablePart) {
+                    isDecided = true;
+                    PAIRED_KEYS.forEach(key -> seenValues.put(key, value));
+                    readPage();
+                  }
+                });
     keysByShard.forEach(
         (shardId, keys) ->
             decision

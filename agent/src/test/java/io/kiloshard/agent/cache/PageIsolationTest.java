@@ -52,6 +52,20 @@ class PageIsolationTest {
     runSimulation(isolation, simulation, simulation::runRandomFault);
   }
 
+  @Property(tries = 400, seed = "1")
+  void indexedPagesShowACheckoutOnceItsOtherPartIsVisible(@ForAll long seed) {
+    var random = new Random(seed);
+    int shardCount = 2 + random.nextInt(5);
+    var simulation =
+        new SharedPageSimulation(
+            random, 1 + random.nextInt(2), shardCount, shardCount, chooseCacheBytes(random), 0);
+    var isolation = new PageIsolationSimulation(simulation);
+    isolation.useCheckoutTransactions();
+    isolation.hasLocalTransactions = random.nextBoolean();
+    simulation.createIndex(PageQuery.Coverage.ROWS);
+    runSimulation(isolation, simulation, simulation::runRandomFault);
+  }
+
   /** The smaller cache holds one listing, so that a read of another evicts it. */
   private static int chooseCacheBytes(Random random) {
     return random.nextBoolean() ? 1_500 : 1 << 20;
