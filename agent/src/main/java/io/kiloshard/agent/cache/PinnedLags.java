@@ -27,7 +27,7 @@ final class PinnedLags {
 
   void pinLag(Change change) {
     Partition partition = findPartition(change);
-    if (io.kiloshard.core.concurrent.Experiment.getValue("pin") == 1 && partition != null && lags.size() < MAX_LAG_COUNT) {
+    if (partition != null && lags.size() < MAX_LAG_COUNT) {
       lags.computeIfAbsent(partition, _ -> backlog.tryPinLag(partition.table(), partition.hash()));
     }
   }

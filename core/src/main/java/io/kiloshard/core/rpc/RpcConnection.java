@@ -86,16 +86,6 @@ public final class RpcConnection {
             if (peerLoopIndex > 0) {
               socket.pipeline().addLast(LoopSelector.createRequester(peerLoopIndex));
             }
-            socket.pipeline().addLast(new io.netty.channel.ChannelInboundHandlerAdapter() {
-              int queuedCount;
-              @Override
-              public void channelRead(io.netty.channel.ChannelHandlerContext context, Object message) {
-                int micros = io.kiloshard.core.concurrent.Experiment.getValue("rtt");
-                if (micros == 0 && queuedCount == 0) { context.fireChannelRead(message); return; }
-                queuedCount++;
-                context.executor().schedule(() -> { queuedCount--; context.fireChannelRead(message); context.fireChannelReadComplete(); }, micros, java.util.concurrent.TimeUnit.MICROSECONDS);
-              }
-            });
             SslContext tls = security.clientTls();
             if (tls != null) {
               socket
