@@ -10,11 +10,13 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 | Test | Cause | Evidence | Fix |
 |---|---|---|---|
 | `AsynchronousCommitTest` | It awaited a row's waiters in the order of their requests. A sweep every 250 ms sends waiters that cannot be probed on to PostgreSQL, once the head has waited for 50 ms. PostgreSQL grants an updated row in no fixed order | 13 of 40 rounds were out of order under load | Each waiter commits when it gets the lock. Of two waiters, the one that gets it first is the committer |
+| `RpcTest.readsNoRequestWhileItsRepliesQueue` | Product. A server whose replies queue reads no heartbeats, and counts a decrease of its pending bytes instead. Netty lowers that total only at the end of a buffer, so a client that needed 3 s for one 64 MB frame was disconnected | One failure under load; `CoalescingWriterTest` fails without the fix | The pending bytes exclude the written part of a buffer |
 
 ## Recent cluster tests
 
 | Test | Cause | Evidence | Fix |
 |---|---|---|---|
 | `StreamFaultTest` | The consumer notices its proxy's crash after 20 s, and by then bucket 0 can have moved to a shard with other OIDs | [Traced and forced](bugs/replayed-change-has-other-oid.md) | Each OID is compared with the home shard's catalog |
+| `ChangeStreamTest.hidesTheDeletionOfAMovesCopiesUnderANewPrimaryKey` | It took any lock waiter for the cleanup, but the creation of the move's slot also waits for each open write transaction | Failed with such a transaction on the source, and passes with it now | It waits for a waiter on the locked table |
 
 ## Older cluster tests, timed tests and the harness
