@@ -118,6 +118,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |
 | [hot-rows](hot-rows.md) | Waiters for a row queue in the agent, without a backend |
+| [marketplace](marketplace.md) | The hottest row's round trips limit it. A transaction's index lag begins at its write, which removes one of three |
 | [pipelines](pipelines.md) | A pipeline runs concurrently unless a client could tell, and clients share commits |
 | [escrow](escrow.md) | Reservations in the agent, committed in groups |
 | [report-class](report-class.md) | A read that uses much CPU time gets idle priority, and a quarter of the CPUs |

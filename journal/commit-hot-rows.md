@@ -68,4 +68,4 @@ commit counter, so neither statement can run earlier.
 | Prepare the other parts while the statement waits for the row | Not built. It would remove four messages and the flush. But a prepared part cannot run another statement, and a client may return to it, as after `UPDATE 0`. Replaying that part releases its locks and repeats volatile functions |
 | Let the next waiter update on the holder's backend | Not built. A rollback would fail its successors, and the row would no longer act as a mutex. Escrow does this for the columns that ask for it |
 | The prepared part's agent reports to the deciding agent | Not built. It saves one of the ten messages |
-| Publish the prepared part's pending writes to the shared page cache during its PREPARE (commit 1d1f04a2) | +5% ±3 with four agents on one host. It would save a network round trip, which was not measured, and pages would miss the cache for one more flush |
+| Publish the prepared part's pending writes to the shared page cache during its PREPARE (commit 1d1f04a2) | +5% ±3 with four agents on one host. It [saves no network round trip](marketplace.md#options), and pages would miss the cache for one more flush |
