@@ -144,8 +144,9 @@ public final class ChangePublisher {
     return subscription.watchesTable(write.tableSlot())
         && (partitionHash == null
             || getWatchers(partitionHash).contains(subscription)
-            || !entry.isCoveredByLag && getWatchers(IndexLags.getWatchHash(write.tableSlot(), partitionHash))
-                .contains(subscription));
+            || !entry.isCoveredByLag
+                && getWatchers(IndexLags.getWatchHash(write.tableSlot(), partitionHash))
+                    .contains(subscription));
   }
 
   List<Subscription> listTableWatchers(int tableSlot) {

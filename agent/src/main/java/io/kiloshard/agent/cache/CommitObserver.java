@@ -302,7 +302,8 @@ public final class CommitObserver {
   }
 
   private ObservedTransaction getTransaction(TransactionId id) {
-    return transactions.computeIfAbsent(id, _ -> new ObservedTransaction(publisher.getIndexBacklog()));
+    return transactions.computeIfAbsent(
+        id, _ -> new ObservedTransaction(publisher.getIndexBacklog()));
   }
 
   private void observeReply(ObservedWrite write, ShardReply reply, Consumer<ShardReply> replySink) {
