@@ -9,6 +9,7 @@ import io.kiloshard.agent.health.MachineReporter;
 import io.kiloshard.agent.index.IndexFeed;
 import io.kiloshard.agent.move.IndexBuildSweeper;
 import io.kiloshard.agent.move.ShardMoves;
+import io.kiloshard.agent.notify.RelayService;
 import io.kiloshard.agent.pacing.CapacityProbe;
 import io.kiloshard.agent.recovery.OldTransactionReporter;
 import io.kiloshard.agent.recovery.Recovery;
@@ -163,6 +164,7 @@ public final class AgentServer implements ReloadableServer {
     AddedExtensions.install(context);
     ArchiveService.install(context);
     ChangeLogService.install(context);
+    RelayService.install(context);
 
     closeActions.add(Recovery.install(context)::close);
     context.addActivationHook(CeilingWait::waitForCeiling);

@@ -31,6 +31,7 @@ import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.proxy.frontend.ProxyLoops;
 import io.kiloshard.proxy.frontend.SqlListener;
+import io.kiloshard.proxy.notify.NotificationHub;
 import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
@@ -61,6 +62,7 @@ public final class ProxyServer implements ReloadableServer {
   private final EventLoopGroup group;
   private final MetadataStore metadata;
   private final ControlClient controlClient;
+  private final NotificationHub notificationHub;
   private final SqlListener listener;
   private final RpcServer rpcServer;
 
@@ -100,6 +102,7 @@ public final class ProxyServer implements ReloadableServer {
     RpcSecurity security = RpcSecurity.from(config);
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
     controlClient = new ControlClient(security);
+    notificationHub = new NotificationHub(view, controlClient);
     var slots =
         new ReplicationSlots(
             currentConfig::get, view, metadata, controlClient, metrics.getRegistry());
@@ -153,6 +156,7 @@ public final class ProxyServer implements ReloadableServer {
       Thread.currentThread().interrupt();
     }
     rpcServer.close();
+    notificationHub.close();
     controlClient.close();
     Transport.stopEventLoopGroup(group);
     clockSampler.close();
@@ -186,6 +190,7 @@ public final class ProxyServer implements ReloadableServer {
               settingResolver,
               slots,
               activityGatherer,
+              notificationHub,
               resultMemory));
     }
     return services;

@@ -54,6 +54,15 @@ public final class BackendMessages {
     endMessage(output, lengthIndex);
   }
 
+  public static void writeNotificationResponse(
+      ByteBuf output, int processId, String channel, String payload) {
+    int lengthIndex = beginMessage(output, 'A');
+    output.writeInt(processId);
+    writeString(output, channel);
+    writeString(output, payload);
+    endMessage(output, lengthIndex);
+  }
+
   public static void writeBackendKeyData(ByteBuf output, int processId, int secretKey) {
     output.writeByte('K').writeInt(3 * Integer.BYTES).writeInt(processId).writeInt(secretKey);
   }

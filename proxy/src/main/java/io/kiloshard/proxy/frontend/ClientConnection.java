@@ -144,6 +144,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   @Override
+  public void deliverNotifications() {
+    if (established != null
+        && established.session().getNotifications().isListening()
+        && !isBusy
+        && !isTerminated
+        && established.protocol().isIdle()) {
+      SqlException loss = established.protocol().getReplies().writeNotifications();
+      if (loss == null) {
+        output.flush();
+      } else {
+        terminate(loss);
+      }
+    }
+  }
+
+  @Override
   public void flushOutput() {
     output.flush();
   }
@@ -309,7 +325,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
                 replication =
                     new ReplicationProtocol(this, session, output, copyStream, services.slots());
               }
-              protocol.reportSettings();
+              protocol.getReplies().reportSettings();
               BackendMessages.writeBackendKeyData(
                   output.getBuffer(), key.processId(), key.secretKey());
               protocol.writeReadyForQuery();
@@ -319,7 +335,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   private void processMessages(Established parts) {
     while (!isTerminated && channel.isWritable()) {
-      ClientMessage message = readMessage();
+      deliverNotifications();
+      ClientMessage message = isTerminated ? null : readMessage();
       if (message == null) {
         break;
       }

@@ -38,6 +38,10 @@ final class MessageOutput {
     return buffer;
   }
 
+  boolean isWritable() {
+    return channel.isWritable();
+  }
+
   void writeRows(RowBatch rows) {
     getBuffer().writeBytes(rows.data(), rows.offset(), rows.length());
   }

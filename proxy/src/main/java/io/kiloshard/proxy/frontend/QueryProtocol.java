@@ -11,7 +11,6 @@ import io.kiloshard.proxy.session.QuerySyntax;
 import io.kiloshard.proxy.session.Session;
 import io.kiloshard.proxy.session.StatementPosition;
 import io.kiloshard.proxy.session.StatementText;
-import io.kiloshard.proxy.session.TransactionBlock;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.syntax.StatementSplitter;
@@ -228,17 +227,14 @@ final class QueryProtocol {
 
   void writeReadyForQuery() {
     activity.finishStatement();
-    replies.reportSettings();
-    TransactionBlock transaction = session.getTransaction();
-    BackendMessages.writeReadyForQuery(
-        output.getBuffer(), transaction.hasFailed() ? 'E' : transaction.isOpen() ? 'T' : 'I');
+    replies.writeReadyForQuery();
     isReady = true;
     input.releaseBudget();
     output.flush();
   }
 
-  void reportSettings() {
-    replies.reportSettings();
+  ReplyWriter getReplies() {
+    return replies;
   }
 
   /** A client keeps sending COPY data until it has read the error that ended the COPY. */

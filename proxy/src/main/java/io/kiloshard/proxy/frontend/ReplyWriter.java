@@ -2,6 +2,7 @@ package io.kiloshard.proxy.frontend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -11,6 +12,7 @@ import io.kiloshard.proxy.session.ClientStatement;
 import io.kiloshard.proxy.session.Portal;
 import io.kiloshard.proxy.session.Session;
 import io.kiloshard.proxy.session.StatementText;
+import io.kiloshard.proxy.session.TransactionBlock;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import java.util.Locale;
@@ -54,6 +56,28 @@ final class ReplyWriter {
     }
     output.configureSocket(settings);
     reportedSettings = settings;
+  }
+
+  void writeReadyForQuery() {
+    TransactionBlock transaction = session.getTransaction();
+    if (!transaction.isOpen() && session.getNotifications().isListening()) {
+      // A loss is reported later, because an error here would deny the statement's commit.
+      var _ = writeNotifications();
+    }
+    reportSettings();
+    BackendMessages.writeReadyForQuery(
+        output.getBuffer(), transaction.hasFailed() ? 'E' : transaction.isOpen() ? 'T' : 'I');
+  }
+
+  /** Returns the error that must end the connection if the next notification may be lost. */
+  @Nullable SqlException writeNotifications() {
+    return session
+        .getNotifications()
+        .writeNotifications(
+            output::isWritable,
+            (notification, processId) ->
+                BackendMessages.writeNotificationResponse(
+                    output.getBuffer(), processId, notification.channel(), notification.payload()));
   }
 
   void writeRowDescription(ClientStatement statement, Parameters parameters) {

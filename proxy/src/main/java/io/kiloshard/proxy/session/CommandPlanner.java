@@ -24,6 +24,14 @@ final class CommandPlanner {
       case Command.DiscardAll _ -> LocalQuery.planAction(() -> discardAll(session));
       case Command.DiscardTemporary _ ->
           LocalQuery.planAction("DISCARD TEMP", session.getTemporaryRelations()::discardRelations);
+      case Command.Listen(String channel) ->
+          LocalQuery.planAction("LISTEN", () -> session.getNotifications().addListen(channel));
+      case Command.Unlisten unlisten ->
+          LocalQuery.planAction(
+              "UNLISTEN", () -> session.getNotifications().addUnlisten(unlisten.channel()));
+      case Command.Notify(String channel, String payload) ->
+          LocalQuery.planAction(
+              "NOTIFY", () -> session.getNotifications().addNotification(channel, payload));
       case Command.CreateRelation create ->
           RelationCommands.planCreate(session, create, parameterTypes);
       case Command.MaterializedViewCommand view ->
@@ -68,6 +76,7 @@ final class CommandPlanner {
     }
     session.getStatements().removeNamedStatements();
     session.getTemporaryRelations().discardRelations();
+    session.getNotifications().addUnlisten(null);
     session.getTransactionalSettings().resetAll();
     return CompletableFuture.allOf(
             session.getTransactionalSettings().setValue("role", null, false),

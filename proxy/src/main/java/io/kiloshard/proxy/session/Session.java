@@ -10,6 +10,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.engine.ActivityAccess;
 import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.notify.SessionNotifications;
 import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.routing.StatementGroup;
 import io.kiloshard.proxy.session.setting.SettingPolicy;
@@ -48,6 +49,7 @@ public final class Session implements QueryContext {
   private final TemporaryRelations temporaryRelations = new TemporaryRelations(this);
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
+  private final SessionNotifications notifications;
   private final ActivityQueries activity;
   private final ResultMemory.Account memoryAccount;
   private @Nullable SqlException cancellation;
@@ -71,7 +73,17 @@ public final class Session implements QueryContext {
     this.client = client;
     this.gateway = gateway;
     this.settings = settings;
-    transaction = new TransactionBlock(gateway, settings, portals, client, this::prepareCommit);
+    notifications =
+        new SessionNotifications(
+            services.notificationHub(), services.shardClient().getEventLoop(), client);
+    transaction =
+        new TransactionBlock(
+            gateway,
+            settings,
+            portals,
+            notifications,
+            client,
+            new CommitPreparation(this)::prepareCommit);
     knownOids = new KnownOids(gateway, client);
     advisoryLocks = new AdvisoryLocks(services.shardClient(), client);
     memoryAccount = services.resultMemory().createAccount();
@@ -147,6 +159,7 @@ public final class Session implements QueryContext {
     if (!portals.getPortalNames().isEmpty()) {
       return CompletableFuture.completedFuture(0);
     }
+    boolean mayCommit = isBeforeCommit && !notifications.hasUncommittedCommands();
     // The statement timeout starts again if the group fails, so the group gets a part of it.
     long statementMillis = getSettingValues().getStatementTimeoutMillis();
     long timeoutMillis =
@@ -158,7 +171,7 @@ public final class Session implements QueryContext {
                 deferred.stream().allMatch(entry -> entry.catalog() == gateway.getPlanningCatalog())
                     ? new StatementGroup(
                             gateway, deferred.stream().map(DeferredStatement::routed).toList())
-                        .execute(isBeforeCommit, timeoutMillis)
+                        .execute(mayCommit, timeoutMillis)
                     : CompletableFuture.completedFuture(StatementGroup.Outcome.NONE))
         .thenApply(
             outcome -> {
@@ -213,6 +226,7 @@ public final class Session implements QueryContext {
     memoryAccount.close();
     gateway.rollback();
     advisoryLocks.releaseAll();
+    notifications.close();
     temporaryRelations.close();
     services.shardClient().getLoadShedder().addSessions(-1);
   }
@@ -232,6 +246,10 @@ public final class Session implements QueryContext {
 
   public TransactionBlock getTransaction() {
     return transaction;
+  }
+
+  public SessionNotifications getNotifications() {
+    return notifications;
   }
 
   public SettingValues getSettingValues() {
@@ -390,24 +408,6 @@ public final class Session implements QueryContext {
     if (text.isDdl() || text.isCopy() || advisoryLocks.hasHeldLock()) {
       gateway.exemptFromSlowShardLimit();
     }
-  }
-
-  private CompletableFuture<?> prepareCommit() {
-    return applyCommitSettings()
-        .thenCompose(
-            _ ->
-                transaction.isReadOnly() && !gateway.listShardsWithDeferredEvents().isEmpty()
-                    ? runStatement(gateway::fireDeferredEvents)
-                    : CompletableFuture.completedFuture(null))
-        .thenCompose(_ -> temporaryRelations.prepareCommit());
-  }
-
-  /** A deferred trigger runs with the settings of its shard's last statement. */
-  private CompletableFuture<?> applyCommitSettings() {
-    List<Integer> shardIds = gateway.listShardsWithOtherSettings(getSettings());
-    return shardIds.isEmpty()
-        ? CompletableFuture.allOf()
-        : runStatement(() -> gateway.executeOnShards(shardIds, SessionGateway.APPLY_SETTINGS));
   }
 
   @Override

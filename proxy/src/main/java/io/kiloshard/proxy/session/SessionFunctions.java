@@ -22,11 +22,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates a SELECT of ID, setting and advisory lock functions. */
+/** Evaluates a SELECT of ID, setting, notification and advisory lock functions. */
 final class SessionFunctions {
   private static final int VOID_TYPE = 2278;
 
@@ -123,6 +124,7 @@ final class SessionFunctions {
     return switch (call.kind()) {
       case NEXT_ID -> "kiloshard.get_bucket(%s) AS " + UntypedKeys.ID_BUCKET_ALIAS;
       case NEXT_IDS -> "(%s)::int4";
+      case PG_NOTIFY -> "(%s)::text";
       case SET_CONFIG -> index < 2 ? "(%s)::text" : "(%s)::bool";
       case CURRENT_SETTING -> index < 1 ? "(%s)::text" : "(%s)::bool";
       default -> call.arguments().size() == 1 ? "(%s)::int8" : "(%s)::int4";
@@ -133,9 +135,10 @@ final class SessionFunctions {
     String name = call.columnName();
     return switch (call.kind()) {
       case NEXT_ID, NEXT_IDS -> LocalQuery.createField(name, TypeOids.INT8, Long.BYTES);
-      case SET_CONFIG, CURRENT_SETTING -> LocalQuery.createField(name, TypeOids.TEXT, -1);
+      case SET_CONFIG, CURRENT_SETTING, PG_LISTENING_CHANNELS ->
+          LocalQuery.createField(name, TypeOids.TEXT, -1);
       case PG_BACKEND_PID -> LocalQuery.createField(name, TypeOids.INT4, Integer.BYTES);
-      case PG_ADVISORY_LOCK, PG_ADVISORY_LOCK_SHARED, PG_ADVISORY_UNLOCK_ALL ->
+      case PG_NOTIFY, PG_ADVISORY_LOCK, PG_ADVISORY_LOCK_SHARED, PG_ADVISORY_UNLOCK_ALL ->
           LocalQuery.createField(name, VOID_TYPE, Integer.BYTES);
       case PG_TRY_ADVISORY_LOCK,
           PG_TRY_ADVISORY_LOCK_SHARED,
@@ -174,6 +177,14 @@ final class SessionFunctions {
           .fetchIds(count)
           .thenApply(ids -> new IdRows(ids, parameters.getResultFormat(0)).readBatch());
     }
+    if (calls.getFirst().kind() == SessionCall.Kind.PG_LISTENING_CHANNELS) {
+      return completedFuture(
+          Result.ofRows(
+              RowBatch.encodeRows(
+                  session.getNotifications().listChannels().stream()
+                      .map(channel -> new byte[][] {channel.getBytes(UTF_8)})
+                      .toList())));
+    }
     byte[][] row = new byte[calls.size()][];
     CompletableFuture<Void> evaluated = CompletableFuture.allOf();
     int argumentIndex = 0;
@@ -185,8 +196,10 @@ final class SessionFunctions {
         byte[] value = argumentValues[argumentIndex++];
         arguments.add(value == null ? null : new String(value, UTF_8));
       }
-      // All functions but set_config return NULL for a NULL argument.
-      if (call.kind() == SessionCall.Kind.SET_CONFIG || !arguments.contains(null)) {
+      // All functions but set_config and pg_notify return NULL for a NULL argument.
+      if (call.kind() == SessionCall.Kind.SET_CONFIG
+          || call.kind() == SessionCall.Kind.PG_NOTIFY
+          || !arguments.contains(null)) {
         evaluated =
             evaluated
                 .thenCompose(_ -> evaluateCall(call.kind(), arguments))
@@ -212,7 +225,16 @@ final class SessionFunctions {
           arguments.isEmpty()
               ? idClient.fetchIds(1).thenApply(ids -> ids[0])
               : idClient.fetchRowId(Integer.parseInt(arguments.getFirst()));
-      case NEXT_IDS -> throw new IllegalStateException("next_ids returns a set");
+      case NEXT_IDS, PG_LISTENING_CHANNELS ->
+          throw new IllegalStateException(kind + " returns a set");
+      case PG_NOTIFY -> {
+        session
+            .getNotifications()
+            .addNotification(
+                Objects.requireNonNullElse(arguments.get(0), ""),
+                Objects.requireNonNullElse(arguments.get(1), ""));
+        yield completedFuture("");
+      }
       case SET_CONFIG ->
           setConfig(arguments.get(0), arguments.get(1), "t".equals(arguments.get(2)));
       case CURRENT_SETTING ->

@@ -5,6 +5,7 @@ import io.kiloshard.proxy.activity.ActivityGatherer;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.TemporarySchemaCleaner;
 import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.proxy.notify.NotificationHub;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.stream.ReplicationSlots;
 import io.kiloshard.proxy.transport.ShardClient;
@@ -19,4 +20,5 @@ public record SessionServices(
     SettingResolver settingResolver,
     ReplicationSlots slots,
     ActivityGatherer activityGatherer,
+    NotificationHub notificationHub,
     ResultMemory resultMemory) {}

@@ -6,6 +6,7 @@ import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.proxy.notify.SessionNotifications;
 import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.session.setting.TransactionalSettings;
 import io.kiloshard.sql.command.Command;
@@ -35,12 +36,14 @@ public final class TransactionBlock {
       String name,
       TransactionalSettings.Snapshot settings,
       boolean isReadOnly,
+      SessionNotifications.Mark notifications,
       long sequenceNumber,
       int creationIndex) {}
 
   private final SessionGateway gateway;
   private final TransactionalSettings settings;
   private final PortalRegistry portals;
+  private final SessionNotifications notifications;
   private final SessionClient client;
   private final Supplier<CompletableFuture<?>> commitPreparation;
   private final List<Savepoint> savepoints = new ArrayList<>();
@@ -59,12 +62,14 @@ public final class TransactionBlock {
       SessionGateway gateway,
       TransactionalSettings settings,
       PortalRegistry portals,
+      SessionNotifications notifications,
       SessionClient client,
       Supplier<CompletableFuture<?>> commitPreparation) {
     this.commitPreparation = commitPreparation;
     this.gateway = gateway;
     this.settings = settings;
     this.portals = portals;
+    this.notifications = notifications;
     this.client = client;
     resetState();
   }
@@ -319,7 +324,9 @@ public final class TransactionBlock {
 
   private CompletableFuture<Void> commit() {
     CompletableFuture<Void> portalsClosed = portals.prepareForCommit();
-    if (!gateway.isInTransaction() && portalsClosed.state() == Future.State.SUCCESS) {
+    if (!gateway.isInTransaction()
+        && !notifications.hasUncommittedCommands()
+        && portalsClosed.state() == Future.State.SUCCESS) {
       finishCommit();
       return portalsClosed;
     }
@@ -328,7 +335,11 @@ public final class TransactionBlock {
     return portalsClosed
         .thenCompose(_ -> releaseReadOnlySavepoints())
         .thenCompose(_ -> commitPreparation.get())
-        .thenCompose(_ -> gateway.commit())
+        .thenCompose(
+            _ ->
+                notifications.hasUncommittedCommands()
+                    ? notifications.commitCommands(gateway::commit)
+                    : gateway.commit())
         .thenRun(this::finishCommit);
   }
 
@@ -347,6 +358,7 @@ public final class TransactionBlock {
 
   private CompletableFuture<Void> rollback() {
     settings.rollback();
+    notifications.rollBackTo(SessionNotifications.Mark.START);
     resetState();
     return rollBackShards();
   }
@@ -380,6 +392,7 @@ public final class TransactionBlock {
             name,
             settings.takeSnapshot(),
             isReadOnly,
+            notifications.createMark(),
             portals.allocateSequenceNumber(),
             gateway.createSavepoint()));
   }
@@ -400,6 +413,7 @@ public final class TransactionBlock {
     Savepoint savepoint = savepoints.get(index);
     savepoints.subList(index + 1, savepoints.size()).clear();
     settings.restoreSnapshot(savepoint.settings());
+    notifications.rollBackTo(savepoint.notifications());
     isReadOnly = savepoint.isReadOnly();
     portals.rollBackTo(savepoint.sequenceNumber());
     return gateway

@@ -60,7 +60,7 @@ public final class Functions {
   /** Backends are shared between clients, so nothing may outlive a transaction in one. */
   private static final Pattern SESSION_STATE =
       Pattern.compile(
-          "set_config|setseed|currval|lastval|pg_notify|pg_(try_)?advisory_(un)?lock\\w*"
+          "set_config|setseed|currval|lastval|pg_notify|pg_listening_channels|pg_(try_)?advisory_(un)?lock\\w*"
               + "|pg_(cancel|terminate)_backend|pg_stat_statements_reset|pg_logical_emit_message|pg_export_snapshot|set_limit|isn_weak");
 
   /** These reach rows that the planner cannot see, or store data that no move would copy. */

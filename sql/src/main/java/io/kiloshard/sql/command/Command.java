@@ -18,6 +18,13 @@ public sealed interface Command {
 
   record SetConstraints(String sql) implements Command {}
 
+  record Listen(String channel) implements Command {}
+
+  /** A null channel means all. */
+  record Unlisten(@Nullable String channel) implements Command {}
+
+  record Notify(String channel, String payload) implements Command {}
+
   /** Transaction control. */
   sealed interface TransactionCommand extends Command {}
 

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Recognizes transaction, setting, prepared-statement and cursor commands. */
 public final class CommandParser {
-  static final String NOTIFY_HINT =
-      "Read the change stream with logical replication, or poll an outbox table and delete each delivered row. IDs are not in commit order, so polling above the last ID skips rows.";
-
   private CommandParser() {}
 
   /** Parses one statement. Returns null if it is not a {@link Command}. */
@@ -75,12 +72,13 @@ public final class CommandParser {
       case "refresh" -> RelationCommandParser.parseRefresh(cursor);
       case "alter", "drop", "comment" ->
           RelationCommandParser.parseChange(keyword.toUpperCase(Locale.ROOT), cursor);
-      case "unlisten" -> {
-        cursor.next();
-        yield new Command.NoOperation("UNLISTEN");
-      }
-      case "listen", "notify" ->
-          throw SqlException.unsupported("LISTEN and NOTIFY are not supported", NOTIFY_HINT);
+      case "listen" -> new Command.Listen(cursor.expectIdentifier());
+      case "unlisten" ->
+          new Command.Unlisten(cursor.acceptTokens("*") ? null : cursor.expectIdentifier());
+      case "notify" ->
+          new Command.Notify(
+              cursor.expectIdentifier(),
+              cursor.acceptTokens(",") ? cursor.expectValue(TokenKind.STRING) : "");
       default -> null;
     };
   }

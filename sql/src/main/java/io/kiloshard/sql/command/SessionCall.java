@@ -28,6 +28,8 @@ public record SessionCall(
     SET_CONFIG(3, 3),
     CURRENT_SETTING(1, 2),
     PG_BACKEND_PID(0, 0),
+    PG_NOTIFY(2, 2),
+    PG_LISTENING_CHANNELS(0, 0),
     PG_ADVISORY_LOCK(1, 2),
     PG_ADVISORY_LOCK_SHARED(1, 2),
     PG_TRY_ADVISORY_LOCK(1, 2),
@@ -45,6 +47,10 @@ public record SessionCall(
     Kind(int minArgumentCount, int maxArgumentCount) {
       this.minArgumentCount = minArgumentCount;
       this.maxArgumentCount = maxArgumentCount;
+    }
+
+    boolean returnsSet() {
+      return this == NEXT_IDS || this == PG_LISTENING_CHANNELS;
     }
 
     public boolean usesSlot() {

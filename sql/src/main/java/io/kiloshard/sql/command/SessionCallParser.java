@@ -29,7 +29,6 @@ public final class SessionCallParser {
           Map.entry("currval", "Use INSERT ... RETURNING."),
           Map.entry("lastval", "Use INSERT ... RETURNING."),
           Map.entry("setseed", "Generate seeded random values in the application."),
-          Map.entry("pg_notify", CommandParser.NOTIFY_HINT),
           Map.entry("pg_export_snapshot", "Read through a single connection."),
           Map.entry("inet_client_addr", "Read client_addr in pg_stat_activity."),
           Map.entry("inet_client_port", "Read client_port in pg_stat_activity."),
@@ -123,9 +122,7 @@ public final class SessionCallParser {
     }
     boolean mixesRowCounts =
         calls.size() > 1
-            && calls.stream()
-                .anyMatch(
-                    call -> call.kind() == SessionCall.Kind.NEXT_IDS || call.kind().usesSlot());
+            && calls.stream().anyMatch(call -> call.kind().returnsSet() || call.kind().usesSlot());
     return cursor.isAtEnd() && !mixesRowCounts ? calls : List.of();
   }
 
