@@ -57,7 +57,9 @@ public record Table(
      * declares. A write that names it then declares no partition, and a read of one also declares
      * this table.
      */
-    UNIFORM_PARTITIONS
+    UNIFORM_PARTITIONS,
+    /** Has a trigger that notifies. */
+    NOTIFIES
   }
 
   /** A catalog of format version 1 lacks the last three lists. */

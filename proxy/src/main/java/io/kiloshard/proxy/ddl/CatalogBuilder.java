@@ -415,7 +415,7 @@ final class CatalogBuilder {
                   case PARTITIONED -> relation.isPartitioned();
                   case PARTITION -> relation.rootOid() != 0;
                   // RoutineRules needs the other tables to decide this.
-                  case ROW_LOCAL_TRIGGERS -> false;
+                  case ROW_LOCAL_TRIGGERS, NOTIFIES -> false;
                   case TRIGGERS ->
                       !relation.triggers().isEmpty()
                           || after.listPartitions(relation.oid()).stream()

@@ -12,6 +12,7 @@ import io.kiloshard.sql.ddl.RoutineAnalyzer;
 import io.kiloshard.sql.ddl.RoutineBody;
 import io.kiloshard.sql.ddl.RoutineDefinition;
 import io.kiloshard.sql.ddl.StatementRules;
+import io.kiloshard.sql.ddl.TriggerNotifications;
 import io.kiloshard.sql.plan.Invalidation;
 import java.util.HashSet;
 import java.util.List;
@@ -76,7 +77,7 @@ final class RoutineRules {
 
   /**
    * Returns the tables of {@code catalog}, with their write rules and with {@link
-   * Table.Trait#ROW_LOCAL_TRIGGERS} where it applies.
+   * Table.Trait#ROW_LOCAL_TRIGGERS} and {@link Table.Trait#NOTIFIES} where they apply.
    */
   static List<Table> markRowLocalTriggers(Catalog catalog, ShardSchema schema) {
     var analyzer = new RoutineAnalyzer(catalog, schema.routines(), schema.sequenceNames());
@@ -97,10 +98,20 @@ final class RoutineRules {
                       && Invalidation.listPartitionColumns(table).stream()
                           .noneMatch(
                               column -> isAssignedByTrigger(relation, schema, column.name()));
+              Table marked =
+                  hasNotifyingTrigger(relation, schema)
+                      ? table.withTrait(Table.Trait.NOTIFIES)
+                      : table;
               return new WriteRulesBuilder(schema, analyzer)
-                  .addRules(isRowLocal ? table.withTrait(Table.Trait.ROW_LOCAL_TRIGGERS) : table);
+                  .addRules(isRowLocal ? marked.withTrait(Table.Trait.ROW_LOCAL_TRIGGERS) : marked);
             })
         .toList();
+  }
+
+  private static boolean hasNotifyingTrigger(Relation relation, ShardSchema schema) {
+    return relation.triggers().stream()
+        .flatMap(trigger -> schema.findRoutine(trigger.functionOid()).stream())
+        .anyMatch(definition -> TriggerNotifications.isCalledBy(definition.source()));
   }
 
   /** Tests whether a trigger of {@code relation} can set {@code column} of the row to be stored. */
@@ -165,7 +176,12 @@ final class RoutineRules {
             });
     RoutineDefinition definition = schema.findRoutine(trigger.functionOid()).orElse(null);
     if (definition != null) {
-      checkFunction(catalog, table, trigger, analyzer.analyzeTrigger(definition, table));
+      checkFunction(
+          catalog,
+          table,
+          trigger,
+          analyzer.analyzeTrigger(definition, table),
+          TriggerNotifications.isCalledBy(definition.source()));
     } else if (!TSVECTOR_TRIGGERS.matcher(trigger.functionName()).matches()
         && !trigger.functionName().equals(SUPPRESSING_TRIGGER)) {
       throw createError(
@@ -174,7 +190,7 @@ final class RoutineRules {
   }
 
   private static void checkFunction(
-      Catalog catalog, Table table, Relation.Trigger trigger, Routine routine) {
+      Catalog catalog, Table table, Relation.Trigger trigger, Routine routine, boolean notifies) {
     Routine.Scope ownScope = table.isDistributed() ? Routine.Scope.BUCKET : Routine.Scope.HOME;
     if (routine.scope() != Routine.Scope.ANY_SHARD && routine.scope() != ownScope) {
       throw routine.createRefusal("in a trigger of table " + table.name());
@@ -183,7 +199,7 @@ final class RoutineRules {
     boolean isRepeatable =
         table.kind() == Table.Kind.REFERENCE
             ? routine.scope() == Routine.Scope.ANY_SHARD && !routine.isVolatile()
-            : !routine.writesTables();
+            : !routine.writesTables() && !notifies;
     if (!isRepeatable && followsReferenceTable(catalog, table, new HashSet<>())) {
       throw createError(
           table,

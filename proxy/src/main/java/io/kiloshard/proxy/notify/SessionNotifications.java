@@ -6,10 +6,13 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.notify.Notification;
 import io.kiloshard.core.notify.NotifyEvent;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,15 +28,17 @@ import org.jspecify.annotations.Nullable;
  * confined to the session's event loop.
  */
 public final class SessionNotifications {
+  private static final String STATEMENT_SETTING = "kiloshard.notify_statement";
   private static final int MAX_CHANNEL_BYTES = 63;
   private static final int MAX_PAYLOAD_BYTES = 7999;
   private static final int MAX_CHANNEL_COUNT = 100_000;
   private static final long MAX_TRANSACTION_BYTES = 16 << 20;
 
   /** The state to which a savepoint returns. */
-  public record Mark(int changeCount, int notificationCount) {
-    public static final Mark START = new Mark(0, 0);
-  }
+  public record Mark(int changeCount, int notificationCount) {}
+
+  /** What a trigger has queued on a shard, in the transaction's statement with that number. */
+  public record TriggerNotification(int statementNumber, Notification notification) {}
 
   /** A null channel means all. */
   private record ChannelChange(boolean isListen, @Nullable String channel) {}
@@ -44,6 +49,10 @@ public final class SessionNotifications {
   private final List<ChannelChange> changes = new ArrayList<>(0);
   private final SequencedSet<Notification> notifications = new LinkedHashSet<>(0);
   private long notificationBytes;
+
+  /** For each statement whose triggers can notify, how many {@link #notifications} precede it. */
+  private final List<Integer> countsBeforeStatements = new ArrayList<>(0);
+
   private final Set<String> channels = new LinkedHashSet<>(0);
   private @Nullable Inbox inbox;
   private boolean isClosed;
@@ -80,7 +89,10 @@ public final class SessionNotifications {
     if (payload.getBytes(UTF_8).length > MAX_PAYLOAD_BYTES) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "payload string too long");
     }
-    var notification = new Notification(channel, payload);
+    appendNotification(new Notification(channel, payload));
+  }
+
+  private void appendNotification(Notification notification) {
     if (notifications.add(notification)) {
       notificationBytes += notification.estimateBytes();
     }
@@ -99,7 +111,49 @@ public final class SessionNotifications {
   }
 
   public boolean hasUncommittedCommands() {
-    return !changes.isEmpty() || !notifications.isEmpty();
+    return !changes.isEmpty() || !notifications.isEmpty() || hasTriggerStatement();
+  }
+
+  public boolean hasTriggerStatement() {
+    return !countsBeforeStatements.isEmpty();
+  }
+
+  /** Numbers a statement whose triggers can notify. The number stays in the session's settings. */
+  public void startTriggerStatement() {
+    countsBeforeStatements.add(notifications.size());
+  }
+
+  public SessionSettings extendSettings(SessionSettings settings) {
+    return hasTriggerStatement()
+        ? settings.withValues(
+            Map.of(STATEMENT_SETTING, Integer.toString(countsBeforeStatements.size())))
+        : settings;
+  }
+
+  /** Adds the shards' queues in the order of their statements. The commit must follow. */
+  public void mergeTriggerNotifications(List<TriggerNotification> queued) {
+    List<Notification> direct = List.copyOf(notifications);
+    notifications.clear();
+    notificationBytes = 0;
+    int directIndex = 0;
+    for (TriggerNotification entry :
+        queued.stream()
+            .sorted(Comparator.comparingInt(TriggerNotification::statementNumber))
+            .toList()) {
+      int precedingCount = countsBeforeStatements.get(entry.statementNumber() - 1);
+      while (directIndex < Math.min(precedingCount, direct.size())) {
+        appendNotification(direct.get(directIndex++));
+      }
+      appendNotification(entry.notification());
+    }
+    direct.subList(directIndex, direct.size()).forEach(this::appendNotification);
+  }
+
+  public void discardCommands() {
+    if (hasUncommittedCommands()) {
+      rollBackTo(new Mark(0, 0));
+      countsBeforeStatements.clear();
+    }
   }
 
   public Mark createMark() {
@@ -131,7 +185,7 @@ public final class SessionNotifications {
             RelayConnection.createId(),
             client.getProcessId(),
             List.copyOf(notifications));
-    rollBackTo(Mark.START);
+    discardCommands();
     return CompletableFuture.allOf(
             subscribeChannels(added), publishEvent(event.withoutPayloads(NotifyEvent.Kind.INTENT)))
         .handleAsync(

@@ -341,6 +341,11 @@ abstract class RoutingGateway implements ShardGateway {
     return transaction != null && transaction.hasWritten();
   }
 
+  public boolean hasWrittenOnShard(int shardId) {
+    Transaction transaction = getTransaction();
+    return transaction != null && transaction.hasWritten(shardId);
+  }
+
   @Override
   public EarlyClaims getEarlyClaims() {
     Transaction transaction = getTransaction();

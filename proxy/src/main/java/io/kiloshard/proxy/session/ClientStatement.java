@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -33,7 +32,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's prepared statement. It is planned again when the schema or search path changes. */
@@ -130,7 +128,7 @@ public final class ClientStatement {
               }
               if (failure == null
                   ? hasSameInferredTypes(description)
-                  : isStatementError(SqlException.from(failure))) {
+                  : TypeChanges.isStatementError(SqlException.from(failure))) {
                 confirmation = null;
               } else if (failure == null) {
                 confirmation = session.getConfirmations().createUnreachableConfirmation();
@@ -142,12 +140,6 @@ public final class ClientStatement {
   private boolean hasSameInferredTypes(Description description) {
     return types.haveSameInferredTypes(
         requireNonNull(plan).getParameterTypes(), description.parameterTypes());
-  }
-
-  /** Tests for an error that a repetition of the description would get again. */
-  static boolean isStatementError(SqlException error) {
-    return !(error instanceof StaleCatalogException)
-        && Stream.of("0A", "22", "3F", "42").anyMatch(error.getSqlState()::startsWith);
   }
 
   private CompletableFuture<Description> describeOnShard(Session session, ShardGateway gateway) {
@@ -490,7 +482,8 @@ public final class ClientStatement {
                     plan == null
                         ? types.planFirstQuery(session, formatSql(session))
                         : types.planQuery(session, formatSql(session), parameterTypes))
-            .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session));
+            .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session))
+            .thenApply(query -> NotifyingQuery.wrapIfNeeded(query, session, text.sql()));
   }
 
   private void checkResultType(Description description) {

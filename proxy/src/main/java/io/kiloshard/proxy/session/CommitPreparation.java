@@ -7,8 +7,18 @@ import java.util.concurrent.CompletableFuture;
 /** The statements that a session runs before each commit on shards. */
 record CommitPreparation(Session session) {
   CompletableFuture<?> prepareCommit() {
+    boolean mayHaveQueues = session.getNotifications().hasTriggerStatement();
+    if (mayHaveQueues && !session.getGateway().listShardsWithDeferredEvents().isEmpty()) {
+      // The notifications of deferred triggers follow all others.
+      session.getNotifications().startTriggerStatement();
+    }
     return applyCommitSettings()
         .thenCompose(_ -> fireDeferredEvents())
+        .thenCompose(
+            _ ->
+                mayHaveQueues
+                    ? NotifyingQuery.takeNotifications(session)
+                    : CompletableFuture.allOf())
         .thenCompose(_ -> session.getTemporaryRelations().prepareCommit());
   }
 
@@ -22,7 +32,7 @@ record CommitPreparation(Session session) {
             () -> gateway.executeOnShards(shardIds, SessionGateway.APPLY_SETTINGS));
   }
 
-  /** A deferred check can wait for a lock, which must precede the intent to notify. */
+  /** A deferred trigger can notify or wait for a lock, which must precede the intent to notify. */
   private CompletableFuture<?> fireDeferredEvents() {
     SessionGateway gateway = session.getGateway();
     return (session.isReadOnly() || session.getNotifications().hasUncommittedCommands())

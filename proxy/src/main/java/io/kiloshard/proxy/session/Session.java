@@ -264,8 +264,9 @@ public final class Session implements QueryContext {
   @Override
   public SessionSettings getSettings() {
     SessionSettings shardSettings =
-        temporaryRelations.extendSettings(
-            settings.getCurrentValues().getShardSettings(transaction.isReadOnly()));
+        notifications.extendSettings(
+            temporaryRelations.extendSettings(
+                settings.getCurrentValues().getShardSettings(transaction.isReadOnly())));
     return transaction.awaitsSafeSnapshot()
         ? shardSettings.withValues(Map.of(SettingPolicy.DEFAULT_DEFERRABLE, "on"))
         : shardSettings;

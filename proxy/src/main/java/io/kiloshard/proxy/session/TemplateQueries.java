@@ -54,8 +54,7 @@ final class TemplateQueries {
             : planner.get())
         .handle(
             (_, failure) -> {
-              if (failure != null
-                  && !ClientStatement.isStatementError(SqlException.from(failure))) {
+              if (failure != null && !TypeChanges.isStatementError(SqlException.from(failure))) {
                 throw SqlException.from(failure);
               }
               return failure == null;

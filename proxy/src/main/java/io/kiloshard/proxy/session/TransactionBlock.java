@@ -358,7 +358,7 @@ public final class TransactionBlock {
 
   private CompletableFuture<Void> rollback() {
     settings.rollback();
-    notifications.rollBackTo(SessionNotifications.Mark.START);
+    notifications.discardCommands();
     resetState();
     return rollBackShards();
   }

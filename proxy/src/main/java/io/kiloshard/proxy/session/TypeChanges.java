@@ -8,6 +8,7 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.catalog.View;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.shard.Description;
 import java.util.List;
 import java.util.Locale;
@@ -140,5 +141,11 @@ final class TypeChanges {
                     table.columns().stream()
                         .map(column -> new NamedType(column.name(), column.typeName()))
                         .toList()));
+  }
+
+  /** Tests for an error that a repetition of the description would get again. */
+  static boolean isStatementError(SqlException error) {
+    return !(error instanceof StaleCatalogException)
+        && Stream.of("0A", "22", "3F", "42").anyMatch(error.getSqlState()::startsWith);
   }
 }

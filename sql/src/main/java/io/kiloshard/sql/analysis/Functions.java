@@ -139,7 +139,7 @@ public final class Functions {
     if (SESSION_STATE.matcher(name).matches()) {
       throw SqlException.unsupported(
           "function " + name + " is not supported here, because it uses connection state",
-          "Call set_config and session advisory locks alone in a SELECT, with constants or"
+          "Call set_config, pg_notify and session advisory locks alone in a SELECT, with constants or"
               + " parameters. Use RETURNING instead of currval and lastval.");
     }
     if (HIDDEN_ACCESS.matcher(name).matches()) {

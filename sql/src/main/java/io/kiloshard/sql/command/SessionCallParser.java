@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ public final class SessionCallParser {
           Map.entry("current_query", "Pass the text as a parameter."),
           Map.entry("has_invalid_time", "Run the statement itself."));
 
+  private static final Set<String> QUEUE_FUNCTIONS =
+      Set.of("queue_notification", "take_notifications");
+
   private SessionCallParser() {}
 
   /** Returns the select list, or an empty list if the statement is one for the shards. */
@@ -57,7 +61,10 @@ public final class SessionCallParser {
           && !(KINDS.get(name) == SessionCall.Kind.PG_BACKEND_PID && namesActivity(tokens))) {
         throw SqlException.unsupported(
             name + "() is not supported" + (KINDS.containsKey(name) ? " in this position" : ""),
-            REFUSAL_HINTS.getOrDefault(name, "Call it in a SELECT of its own, without FROM."));
+            QUEUE_FUNCTIONS.contains(name)
+                ? "Call pg_notify."
+                : REFUSAL_HINTS.getOrDefault(
+                    name, "Call it in a SELECT of its own, without FROM."));
       }
     }
     return List.of();
@@ -84,6 +91,7 @@ public final class SessionCallParser {
     String schemaName = isQualified ? tokens.get(index - 2).value() : "pg_catalog";
     return kind == null
         ? REFUSAL_HINTS.containsKey(token.value())
+            || schemaName.equals("kiloshard") && QUEUE_FUNCTIONS.contains(token.value())
         : schemaName.equals(kind.getSchemaName());
   }
 

@@ -222,6 +222,11 @@ public final class RoutineAnalyzer {
       return Routine.createRefused(
           definition.name(), definition.acceptsRow(), body.getRefusalReason());
     }
+    if (TriggerNotifications.isCalledBy(definition.source())) {
+      reach.isVolatile = true;
+      reach.refusalReason =
+          definition.isTrigger() ? reach.refusalReason : "notifies outside a trigger function";
+    }
     if (body.hasRelativeTime()
         || CheckTime.readsShardClock(definition.source())
         || reach.expandedTexts.stream().anyMatch(CheckTime::readsShardClock)) {
@@ -256,7 +261,12 @@ public final class RoutineAnalyzer {
     try {
       Functions.checkAllowed(name);
     } catch (SqlException error) {
-      reach.refusalReason = "calls " + name;
+      reach.refusalReason =
+          "calls "
+              + name
+              + (name.equals("pg_notify") && !caller.isTrigger()
+                  ? " outside a trigger function"
+                  : "");
     }
     if (REWRITTEN.matcher(name).matches()) {
       reach.refusalReason = "calls " + name;

@@ -102,12 +102,15 @@ final class WireClient implements AutoCloseable {
     session.channel().close().awaitUninterruptibly();
   }
 
-  /** Leaves out what may differ between servers: message texts and table OIDs. */
+  /** Leaves out what may differ between servers: message texts, process IDs and table OIDs. */
   private String formatBody(char type, ByteBuf body) {
     if (type == 'E' || type == 'N') {
       SqlException error = ResponseBodies.readError(body);
       lastError = error;
       return error.getFields().get('V') + " " + error.getSqlState();
+    }
+    if (type == 'A') {
+      body.skipBytes(Integer.BYTES);
     }
     if (type == 'T') {
       var fields = new StringJoiner(", ");
