@@ -35,7 +35,6 @@ class NotificationTest {
           """
           CREATE FUNCTION announce_note() RETURNS trigger LANGUAGE plpgsql
           SECURITY DEFINER SET search_path = notify_test AS $$
-          DECLARE notify text;
           BEGIN
             BEGIN
               PERFORM pg_notify('notify_test', 'undone');

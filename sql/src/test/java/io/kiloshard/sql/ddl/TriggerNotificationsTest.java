@@ -1,0 +1,45 @@
+package io.kiloshard.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TriggerNotificationsTest {
+  private static final String HEADER = "CREATE FUNCTION f() RETURNS trigger AS ''";
+
+  @Test
+  void replacesCallsAndCommands() {
+    String rewritten =
+        TriggerNotifications.rewriteBody(
+            HEADER, "BEGIN NOTIFY \"A\", 'b'; PERFORM pg_catalog.PG_NOTIFY(x, y); NOTIFY C; END");
+
+    assertThat(rewritten)
+        .isEqualTo(
+            "BEGIN PERFORM kiloshard.queue_notification('A', 'b'); PERFORM kiloshard.queue_notification(x, y);"
+                + " PERFORM kiloshard.queue_notification('c', ''); END");
+    assertThat(TriggerNotifications.isCalledBy(rewritten)).isTrue();
+    assertThat(TriggerNotifications.rewriteBody(HEADER, rewritten)).isEqualTo(rewritten);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECLARE a int; notify text; BEGIN END",
+        "BEGIN a = CASE WHEN b THEN notify END; END",
+        "BEGIN PERFORM other.pg_notify(a, b), NEW.notify c; END",
+        "BEGIN RAISE 'pg_notify(a, b); kiloshard.queue_notification(a, b)'; END"
+      })
+  void keepsOtherUsesOfTheNames(String body) {
+    assertThat(TriggerNotifications.rewriteBody(HEADER, body)).isEqualTo(body);
+    assertThat(TriggerNotifications.isCalledBy(body)).isFalse();
+  }
+
+  @Test
+  void keepsFunctionThatIsNoTrigger() {
+    String body = "SELECT pg_notify(a, b)";
+    assertThat(TriggerNotifications.rewriteBody("CREATE FUNCTION f() RETURNS void AS ''", body))
+        .isEqualTo(body);
+  }
+}
