@@ -51,6 +51,7 @@ time. The [manual](../README.md#manual) describes today's.
 | Entry | Conclusion |
 |---|---|
 | [sql-parser](sql-parser.md) | An own parser, for exact spans and bounded cost |
+| [listen-notify](listen-notify.md) | One relay in memory, with an intent before each commit, so that a loss is always noticed |
 | [distributed-planner](distributed-planner.md) | Shards evaluate every expression; the proxy only routes and merges |
 | [timestamps-on-many-machines](timestamps-on-many-machines.md) | On eight database machines, reads keep their timestamps and few replies wait; the slowest VM sets the rate |
 | [batch-jobs](batch-jobs.md) | CREATE TABLE AS, temporary tables and materialized views are sequences of ordinary statements on ordinary tables |

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.notify.Notification;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
 import java.util.List;
@@ -23,7 +24,8 @@ final class PlanSettings {
           "random_page_cost",
           "default_transaction_isolation",
           "default_transaction_read_only",
-          "default_transaction_deferrable");
+          "default_transaction_deferrable",
+          Notification.STATEMENT_SETTING);
 
   /** Null if the plans may be those of any settings. */
   private @Nullable SessionSettings settings;

@@ -26,6 +26,7 @@ import io.kiloshard.sql.ddl.LockedTables;
 import io.kiloshard.sql.ddl.RevokeGrantees;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import io.kiloshard.sql.ddl.TriggerGuard;
+import io.kiloshard.sql.ddl.TriggerNotifications;
 import io.kiloshard.sql.syntax.StatementSplitter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -106,7 +107,9 @@ final class SchemaChanger {
   CompletableFuture<Result> applyChange(
       DdlStatement.SchemaChange change, List<String> replayStatements, boolean isConcurrent) {
     var outdatedClaims = new HashSet<TableName>();
-    String guardedSql = TriggerGuard.addGuard(change.sql(), catalog, searchPath);
+    String guardedSql =
+        TriggerNotifications.rewriteFunction(
+            TriggerGuard.addGuard(change.sql(), catalog, searchPath));
     if (!guardedSql.equals(change.sql())) {
       return applyChange(
           new DdlStatement.SchemaChange(guardedSql, change.kind()), List.of(guardedSql));

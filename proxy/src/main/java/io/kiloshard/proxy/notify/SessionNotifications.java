@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * confined to the session's event loop.
  */
 public final class SessionNotifications {
-  private static final String STATEMENT_SETTING = "kiloshard.notify_statement";
   private static final int MAX_CHANNEL_BYTES = 63;
   private static final int MAX_PAYLOAD_BYTES = 7999;
   private static final int MAX_CHANNEL_COUNT = 100_000;
@@ -126,7 +125,7 @@ public final class SessionNotifications {
   public SessionSettings extendSettings(SessionSettings settings) {
     return hasTriggerStatement()
         ? settings.withValues(
-            Map.of(STATEMENT_SETTING, Integer.toString(countsBeforeStatements.size())))
+            Map.of(Notification.STATEMENT_SETTING, Integer.toString(countsBeforeStatements.size())))
         : settings;
   }
 

@@ -27,10 +27,7 @@ public final class CheckTime {
 
   private CheckTime() {}
 
-  /**
-   * Rewrites CREATE FUNCTION, with its {@link TriggerNotifications}, or each CHECK clause of a
-   * statement or a constraint's definition.
-   */
+  /** Rewrites CREATE FUNCTION, or each CHECK clause of a statement or a constraint's definition. */
   public static String rewriteChecks(String sql) {
     var cursor = new TokenCursor(sql);
     boolean isFunction =
@@ -51,8 +48,7 @@ public final class CheckTime {
     while (!cursor.isAtEnd()) {
       if (cursor.next().is("as") && cursor.peek().kind() == TokenKind.STRING) {
         Token body = cursor.next();
-        String rewritten =
-            rewriteExpression(TriggerNotifications.rewriteBody(cursor.getSql(), body.value()));
+        String rewritten = rewriteExpression(body.value());
         if (!rewritten.equals(body.value())) {
           splicer.replaceSpan(new Span(body.start(), body.end()), SqlText.quoteLiteral(rewritten));
         }

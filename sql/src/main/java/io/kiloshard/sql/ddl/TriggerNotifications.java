@@ -3,17 +3,18 @@ package io.kiloshard.sql.ddl;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.sql.rewrite.CallReplacer;
 import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a trigger function queue its notifications for the proxy. See journal/listen-notify.md. */
 public final class TriggerNotifications {
-  public static final String FUNCTION_NAME = "queue_notification";
+  private static final String FUNCTION_NAME = "queue_notification";
   private static final String CALL_START = "kiloshard." + FUNCTION_NAME + "(";
 
   private TriggerNotifications() {}
@@ -30,20 +31,33 @@ public final class TriggerNotifications {
     return !cursor.isAtEnd();
   }
 
-  /** Rewrites {@code body} if the CREATE FUNCTION statement {@code sql} returns a trigger. */
-  static String rewriteBody(String sql, String body) {
-    List<Token> tokens = Lexer.tokenize(sql);
-    boolean returnsTrigger =
-        IntStream.range(1, tokens.size())
-            .anyMatch(
-                index ->
-                    tokens.get(index).value().equals("trigger")
-                        && (tokens.get(index - 1).is("returns") || tokens.get(index - 1).is(".")));
-    return returnsTrigger
-        ? Objects.requireNonNullElse(
-            CallReplacer.replaceAll(body, Lexer.tokenize(body), TriggerNotifications::replaceCall),
-            body)
-        : body;
+  /** Rewrites the body of a CREATE FUNCTION that returns a trigger, and no other statement. */
+  public static String rewriteFunction(String sql) {
+    var cursor = new TokenCursor(sql);
+    if (!cursor.isAt("create", "function") && !cursor.isAt("create", "or", "replace", "function")) {
+      return sql;
+    }
+    var splicer = new Splicer(sql);
+    boolean returnsTrigger = false;
+    while (!cursor.isAtEnd()) {
+      Token token = cursor.next();
+      returnsTrigger |=
+          (token.is("returns") || token.is(".")) && cursor.peek().value().equals("trigger");
+      if (returnsTrigger && token.is("as") && cursor.peek().kind() == TokenKind.STRING) {
+        Token body = cursor.next();
+        String rewritten = rewriteBody(body.value());
+        if (!rewritten.equals(body.value())) {
+          splicer.replaceSpan(new Span(body.start(), body.end()), SqlText.quoteLiteral(rewritten));
+        }
+      }
+    }
+    return splicer.renderSpan(new Span(0, sql.length()));
+  }
+
+  static String rewriteBody(String body) {
+    return Objects.requireNonNullElse(
+        CallReplacer.replaceAll(body, Lexer.tokenize(body), TriggerNotifications::replaceCall),
+        body);
   }
 
   private static @Nullable String replaceCall(Token name, TokenCursor cursor) {
@@ -80,7 +94,7 @@ public final class TriggerNotifications {
     boolean isAtBoundary = false;
     for (Token token : Lexer.tokenize(cursor.getSql().substring(0, name.start()))) {
       isInDeclarations = token.is("declare") || (isInDeclarations && !token.is("begin"));
-      isAtBoundary = List.of(";", "begin", "then", "else", "loop").stream().anyMatch(token::is);
+      isAtBoundary = Stream.of(";", "begin", "then", "else", "loop").anyMatch(token::is);
     }
     return isAtBoundary && !isInDeclarations;
   }

@@ -7,20 +7,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TriggerNotificationsTest {
-  private static final String HEADER = "CREATE FUNCTION f() RETURNS trigger AS ''";
-
   @Test
   void replacesCallsAndCommands() {
     String rewritten =
         TriggerNotifications.rewriteBody(
-            HEADER, "BEGIN NOTIFY \"A\", 'b'; PERFORM pg_catalog.PG_NOTIFY(x, y); NOTIFY C; END");
+            "BEGIN NOTIFY \"A\", 'b'; PERFORM pg_catalog.PG_NOTIFY(x, y); NOTIFY C; END");
 
     assertThat(rewritten)
         .isEqualTo(
             "BEGIN PERFORM kiloshard.queue_notification('A', 'b'); PERFORM kiloshard.queue_notification(x, y);"
                 + " PERFORM kiloshard.queue_notification('c', ''); END");
     assertThat(TriggerNotifications.isCalledBy(rewritten)).isTrue();
-    assertThat(TriggerNotifications.rewriteBody(HEADER, rewritten)).isEqualTo(rewritten);
+    assertThat(TriggerNotifications.rewriteBody(rewritten)).isEqualTo(rewritten);
   }
 
   @ParameterizedTest
@@ -32,14 +30,16 @@ class TriggerNotificationsTest {
         "BEGIN RAISE 'pg_notify(a, b); kiloshard.queue_notification(a, b)'; END"
       })
   void keepsOtherUsesOfTheNames(String body) {
-    assertThat(TriggerNotifications.rewriteBody(HEADER, body)).isEqualTo(body);
+    assertThat(TriggerNotifications.rewriteBody(body)).isEqualTo(body);
     assertThat(TriggerNotifications.isCalledBy(body)).isFalse();
   }
 
   @Test
-  void keepsFunctionThatIsNoTrigger() {
-    String body = "SELECT pg_notify(a, b)";
-    assertThat(TriggerNotifications.rewriteBody("CREATE FUNCTION f() RETURNS void AS ''", body))
-        .isEqualTo(body);
+  void rewritesOnlyTriggerFunctions() {
+    String template = "CREATE FUNCTION f() RETURNS %s AS $$PERFORM pg_notify(a, b)$$";
+    assertThat(TriggerNotifications.rewriteFunction(template.formatted("pg_catalog.trigger")))
+        .endsWith("AS 'PERFORM kiloshard.queue_notification(a, b)'");
+    assertThat(TriggerNotifications.rewriteFunction(template.formatted("void")))
+        .isEqualTo(template.formatted("void"));
   }
 }
