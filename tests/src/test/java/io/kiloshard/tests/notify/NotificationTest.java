@@ -186,6 +186,14 @@ class NotificationTest {
   }
 
   @Test
+  void writeThatBypassesTheProxiesFailsInsteadOfLosingItsNotification() throws SQLException {
+    try (Connection shard = TestCluster.getShared().openShardConnection("shard-0")) {
+      executeSql(shard, "BEGIN");
+      assertSqlState("P0004", shard, "INSERT INTO notify_test.notify_sharded VALUES (350, 'a')");
+    }
+  }
+
+  @Test
   void updatesOfOneRowArriveInCommitOrderAndAreVisible() throws Exception {
     executeSql(sender, "INSERT INTO notify_sharded VALUES (400, '0')");
     assertThat(readPayloads()).containsExactly("0");
