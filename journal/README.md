@@ -41,6 +41,8 @@ time. The [manual](../README.md#manual) describes today's.
 | [commit-log](commit-log.md) | One flush records the commits of all shards of an agent |
 | [metadata-start-gate](metadata-start-gate.md) | A ZooKeeper member votes only after it has caught up |
 | [internal-calls](internal-calls.md) | No secret passes through a client's backend |
+| [registered-proxies](registered-proxies.md) | A proxy without an entry has an ephemeral record with a random index |
+| [flaky-tests](flaky-tests.md) | Tests that failed by chance, and their causes |
 | [cluster-activity](cluster-activity.md) | A shard evaluates the statistics views over one gathered document, and returns signals as notices |
 | [history-checker](history-checker.md) | `bench verify`, what it found, and what it misses |
 | [independent-check](independent-check.md) | A separate checker found two defects of global unique keys |
@@ -125,9 +127,10 @@ time. The [manual](../README.md#manual) describes today's.
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
 | [slow-caching-agent](slow-caching-agent.md) | Writes revoke a slow caching agent's leases through witnesses, and a very slow one hands its listings over |
 | [page-cache-at-full-size](page-cache-at-full-size.md) | Writes still wait for the caching agent, because closed timestamps would make every page wait for the slowest machine. Commit timestamps order the writes of one row |
-| [pages-under-overload](pages-under-overload.md) | A page waits for a slow shard instead of querying all shards. One lapsed lease still rejects every page in progress |
-| [lease-lapses](lease-lapses.md) | A trial: a page waits for a renewal instead of starting again. It halves the queries, and the collapse remains |
-| [cheap-page-fallbacks](cheap-page-fallbacks.md) | A trial: a longer history on a backlogged shard, and deep listings that survive an invalidation |
+| [pages-under-overload](pages-under-overload.md) | A page waits for a slow shard instead of querying all shards. |
+| [lease-lapses](lease-lapses.md) | A page waits for a renewal instead of starting again. That halves the queries, but did not end the collapse |
+| [cheap-page-fallbacks](cheap-page-fallbacks.md) | A longer history on a backlogged shard, and deep listings that survive an invalidation |
+| [stable-page-overload](stable-page-overload.md) | Fixed timeouts of commits sent every page to the slowest shard. They now follow its speed, and its page queries are limited |
 | [slow-shard-share](slow-shard-share.md) | A shard that stays slow gets half of a client's pool, and a short queue |
 | [admission-pipeline](admission-pipeline.md) | One list of stages, one wait reason at a time, and the client's deadline |
 | [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |

@@ -37,6 +37,9 @@ final class PageQueries {
   /** The reply to the request if its rows fail. */
   @Nullable ShardReply refusal;
 
+  /** Set at the request's timeout, after which nothing waits for its rows. */
+  boolean isAnswered;
+
   boolean isFirstRound = true;
   int queryCount;
   int fetchedRowCount;
@@ -96,6 +99,15 @@ final class PageQueries {
         minRowCount,
         maxRowCount,
         source.isDiskBound());
+  }
+
+  /** Returns a merge of the page's own query, which starts at its cursor. */
+  GroupMerge createPageMerge() {
+    return createMerge(
+        createReader(request.call().query().statement(), request.call().parameters()),
+        /* hasBucketColumn= */ false,
+        request.rowCount(),
+        request.rowCount());
   }
 
   GroupMerge.ShardReader createReader(ShardStatement statement, Parameters parameters) {
