@@ -10,6 +10,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * with the clients' writes and the final rows. One instance serves one history.
  */
 final class StreamChecker {
+  /** One microsecond. With a clock, writes that do not overlap are further apart. */
+  private static final long MAX_COUNTED_LSN_DISTANCE = 4_000;
+
+  private static final long CLOCK_OUTAGE_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private record Row(PublishedTable table, List<Long> columns) {
     static Row decodeRow(long[] values, int firstColumnIndex) {
       return new Row(
@@ -164,14 +173,41 @@ final class StreamChecker {
       }
     }
     changeLsnsByWrite.keySet().forEach(id -> report.accept("change has no writer: " + id));
+    checkRealTimeOrder(commitLsns);
+  }
+
+  /** Without a cluster clock, independent commits of different shards have no real-time order. */
+  private void checkRealTimeOrder(List<Observation> commitLsns) {
+    NavigableSet<Long> outageNanos = findClockOutages(commitLsns);
     Observation.pairWithPredecessors(
         commitLsns.stream().filter(commit -> commit.operation().isAcknowledged()).toList(),
         commitLsns,
         (earlier, later) -> {
-          if (later.value() < earlier.value()) {
+          Long nextOutageNanos =
+              outageNanos.ceiling(later.operation().startNanos() - CLOCK_OUTAGE_MARGIN_NANOS);
+          boolean hasClock =
+              nextOutageNanos == null
+                  || nextOutageNanos > later.operation().endNanos() + CLOCK_OUTAGE_MARGIN_NANOS;
+          if (later.value() < earlier.value() && hasClock) {
             report.accept("commit order is reversed: LSN " + later + " precedes " + earlier);
           }
         });
+  }
+
+  /** Returns times at which a shard has counted up from its last timestamp; see docs/clock.md. */
+  private static NavigableSet<Long> findClockOutages(List<Observation> commitLsns) {
+    List<Observation> sorted =
+        commitLsns.stream().sorted(Comparator.comparingLong(Observation::value)).toList();
+    var outageNanos = new TreeSet<Long>();
+    for (int index = 1; index < sorted.size(); index++) {
+      Observation previous = sorted.get(index - 1);
+      Observation next = sorted.get(index);
+      if (next.value() - previous.value() <= MAX_COUNTED_LSN_DISTANCE
+          && previous.operation().isAcknowledgedBefore(next.operation())) {
+        outageNanos.add(next.operation().startNanos());
+      }
+    }
+    return outageNanos;
   }
 
   private void checkWrite(Operation write, List<Long> lsns) {
