@@ -31,6 +31,7 @@ import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.proxy.frontend.ProxyLoops;
 import io.kiloshard.proxy.frontend.SqlListener;
+import io.kiloshard.proxy.notify.NotificationHub;
 import io.kiloshard.proxy.registry.ProxyDirectory;
 import io.kiloshard.proxy.registry.ProxyRegistry;
 import io.kiloshard.proxy.routing.OwnerSession;
@@ -65,6 +66,7 @@ public final class ProxyServer implements ReloadableServer {
   private final MetadataStore metadata;
   private final ProxyRegistry registry;
   private final ControlClient controlClient;
+  private final NotificationHub notificationHub;
   private final SqlListener listener;
   private final RpcServer rpcServer;
 
@@ -121,6 +123,7 @@ public final class ProxyServer implements ReloadableServer {
     RpcSecurity security = RpcSecurity.from(config);
     var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
     controlClient = new ControlClient(security);
+    notificationHub = new NotificationHub(view, controlClient);
     var slots =
         new ReplicationSlots(
             currentConfig::get, view, metadata, controlClient, metrics.getRegistry());
@@ -190,6 +193,7 @@ public final class ProxyServer implements ReloadableServer {
       Thread.currentThread().interrupt();
     }
     rpcServer.close();
+    notificationHub.close();
     controlClient.close();
     Transport.stopEventLoopGroup(group);
     clockSampler.close();
@@ -224,6 +228,7 @@ public final class ProxyServer implements ReloadableServer {
               settingResolver,
               slots,
               activityGatherer,
+              notificationHub,
               resultMemory));
     }
     return services;
