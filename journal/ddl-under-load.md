@@ -95,6 +95,12 @@ ALTER TABLE locks all shards at once, so it deadlocked with transactions that us
 
 At 1,500 transfers a second, in one run each, five `ALTER TABLE accounts` caused 17 deadlocks and a p99 of 1,262 ms before, and none and 94 ms after.
 
+## At full size
+
+In the [second run](full-size-with-timestamps.md#the-second-run), ADD COLUMN held its locks for about 2 s. After the agents' wait of 1 s, 2,600 statements waited in PostgreSQL and 1,300 for a backend. The backlog took 4 s more to clear.
+About 1,000 of the growth's 1,876 errors fell in those seconds. The sampled ones name slow shards, on two of which over 60% of the statements were late before the DDL.
+A wait of 3 s in the agent would have saved those backends. It was not tried: it also delays the detection of deadlocks, and leaves the stall itself, which those machines cannot absorb.
+
 ## Left open
 
 - A column with a default still invalidates the plans of its table.

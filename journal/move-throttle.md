@@ -266,3 +266,25 @@ if it ended early enough, three moves between agents. A second growth then ran f
 The closed loops differ by more than these changes can explain, so the host's speed varied too. Only the second old run reached all three moves between agents. The third had 21 overload errors on the limited disk.
 
 docs/scale.md has the runs at 70% of a measured score. At 60 MB/s, the smallest budget may itself exceed the disk; a lower one would slow every move on a saturated host.
+
+## Relieving an overloaded machine
+
+[At full size](full-size-with-timestamps.md#the-second-run), the slowest VM released one bucket in six minutes. That copy of 90,000 rows took 89 s and its comparison 75 s; a healthy pair needed 3 and 1 s. Four things multiplied:
+
+- Stolen CPU time counts as utilization, so the source stayed at a quarter of a stream. Two or three attempts shared that, because one that is still starting does not count at the next one's admission.
+- With a backlog, every 200 ms of work was followed by a pause of 500 ms, and each admission waited 10 s.
+- A scan sizes its ranges to take 500 ms, pauses included, so the pauses shrink the ranges too. This was found by reading.
+- Healthy targets were near their minimum in about half of the attempts, with 0.15 to 0.4 streams each.
+
+| Signal for a larger share | Verdict |
+|---|---|
+| The queue's backlog | Rejected: one stall or the move itself causes it |
+| The load for the capacity, from the controller | Rejected: a healthy shard with a hot bucket has 1.7, and its clients would pay for the move |
+| The machine is listed as slow | Rejected: machines entered and left that list all the time |
+| The late share before the move | Rejected: it covers the agent's whole uptime, and misses a machine that turns slow during a move |
+| **The late share of about the last 30,000 statements is at least 20%** | Chosen |
+
+In seven windows of that run, the slowest VM had 61 to 88% of late statements, the next two 20 to 79%, and the upper quartile at most 6%.
+
+Such a source's moves now take no pause and share one stream. A target that is not overloaded itself gives each half a stream, and one in all. The move's work is the same at any pace, so the slow machine's clients pay it
+sooner and are relieved sooner. A move within one host relieves nothing, and is paced as before. Deletions still pause.

@@ -56,3 +56,26 @@ those statements. The planning uses an unnamed statement: plans for NULL paramet
 The checksum's scan has already loaded the pages and set their hint bits.
 
 Replaying sampled reads would also warm the agent's compiled code, but needs their parameters and an exception from the ownership check. It was not built.
+
+## Why a plan emptied a shard
+
+[At full size](full-size-with-timestamps.md#the-second-run), `rebalance` moved one bucket to a fast machine, and all 16 of that machine's buckets away. That is the right plan for a bucket that fills a shard, but this one did not.
+It placed the busiest listing: its new owner's agent then had the most page requests. Each cached page and change counted as a statement, which by `benchmarks/simulate-limits` gives that bucket over twice a mean shard's load.
+
+Its first machine was 52% busy and its agent 22%, against 41 and 14% elsewhere. So a page or change costs about a tenth of a statement on the host, and a quarter in the agent. It now counts as a quarter.
+The machine that ended with this bucket alone was the least busy of the 64, at 21% against 30%, apart from one that lost two thirds of its time.
+
+## Slow machines
+
+`PlacementPlannerTest` has 64 machines, five of them at 40% speed, and ten samples of Zipf keys. The source scans its tables twice for each target, however few buckets it sends, so pairs cost more than buckets.
+
+| Choice of the target | Highest load before | After | Moves | Pairs from the slow machines |
+|---|--:|--:|--:|--:|
+| The least loaded | 2.4 to 3.1 | 1.07 to 1.12 | 65 to 78 | 38 to 41 |
+| An earlier target of the source, up to a load of 1.03; seven samples | | The same | 64 to 70 | 15 to 20 |
+| **The same, up to the mean** | | The same | 66 to 76 | 19 to 28 |
+
+One sample ends at 1.24 instead, with a single bucket on a shard. About 40 moves leave the slow machines, which end at 0.89 to 1.01; the others even out hot buckets.
+The second row left the targets of a cluster of four shards 10% apart.
+
+The probe's median underrates stolen time. Machines that lost 63, 53, 48 and 45% gave up 9, 6, 8 and 2 buckets, and one that lost 28% gained two. A mean would see more of it, and was not tried.
