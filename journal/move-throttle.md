@@ -288,3 +288,10 @@ In seven windows of that run, the slowest VM had 61 to 88% of late statements, t
 
 Such a source's moves now take no pause and share one stream. A target that is not overloaded itself gives each half a stream, and one in all. The move's work is the same at any pace, so the slow machine's clients pay it
 sooner and are relieved sooner. A move within one host relieves nothing, and is paced as before. Deletions still pause.
+
+**No run has shown the gain yet.** `benchmarks/grow-hosts --shards 3 --orders 3000000 --rate 21000 --stolen-percent 60` stops all CPUs of one source for 60 ms of every 100. In alternating runs, 511a5782 took 25, 26 and 23 s, and b297941e 27, 25 and 27 s.
+That source stayed at 0.25 streams, so it never counted as overloaded. Proxies rejected about 140,000 requests in each run, and the others presumably waited in its sockets, before the agent's clock starts. Only the full-size VMs have shown the backlog in the agent.
+The machine's paused share, which the agent already measures, would be a second signal.
+
+With `move_target_latency_millis=1` to force the condition, two sources on a busy host used 1.00 streams and took 5.9 and 4.7 s for a copy and its comparison. Without it they used 0.25, and took 9.3 and 9.1 s. Each is one run.
+The effect on the p99 of healthy targets is not measured.
