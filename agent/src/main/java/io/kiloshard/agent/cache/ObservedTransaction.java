@@ -21,7 +21,9 @@ final class ObservedTransaction {
 
   final List<Change> changes = new ArrayList<>(2);
 
-  /** The pending writes of a two-phase commit in progress. */
+  final PinnedLags pinnedLags;
+
+  /** The pending writes of a two-phase or overdue commit in progress. */
   final List<PendingWrites.Entry> commitMarks = new ArrayList<>(0);
 
   /** The pending writes that stand for its exclusive table locks. */
@@ -30,7 +32,9 @@ final class ObservedTransaction {
   /** The shard keys on which a statement can see its writes or take its locks. */
   final WrittenKeys keys = new WrittenKeys();
 
-  /** Null until a two-phase commit begins. Tests for a table that it wrote on several shards. */
+  /**
+   * Null until its commit has pending writes. Tests for a table that it wrote on several shards.
+   */
   @Nullable Predicate<TableName> isSpannedTable;
 
   /** Whether it may have changed any row of the shard. */
@@ -44,9 +48,18 @@ final class ObservedTransaction {
   /** Null until its last step begins. It holds the locks of its rows until then. */
   @Nullable CommitOrder commitOrder;
 
+  ObservedTransaction(IndexBacklog backlog) {
+    pinnedLags = new PinnedLags(backlog);
+  }
+
   /** The marks of a two-phase commit make pages wait, so replies need not. */
   boolean needsReplyFence() {
     return isSpannedTable == null && (changesAnyTable || !changes.isEmpty());
+  }
+
+  /** Tests whether {@link #changes} are all that it does, and have no pending writes yet. */
+  boolean hasOnlyUnmarkedChanges() {
+    return isSpannedTable == null && !changesAnyTable && !changesCatalog;
   }
 
   /** Without a last step, as after a lost backend, its locks may have ended at any time. */
@@ -69,6 +82,7 @@ final class ObservedTransaction {
       changes.clear();
     } else if (changes.size() < MAX_PARTITION_CHANGE_COUNT && change.partitionHash() != null) {
       changes.add(change);
+      pinnedLags.pinLag(change);
     } else if (changes.stream().noneMatch(other -> coversTableChange(other, change))) {
       changes.add(new Change(change.write(), change.table(), null, null));
     }

@@ -37,6 +37,12 @@ final class PageIsolationSimulation {
   private boolean isDecided;
   int acceptedPageCount;
 
+  /** Whether key 6 is written by a transaction on one shard instead. */
+  boolean hasLocalTransactions;
+
+  /** Whether a part that writes another table reveals each transaction before the others commit. */
+  private boolean hasOtherTablePart;
+
   PageIsolationSimulation(PageSimulation simulation) {
     this.simulation = simulation;
     simulation.queryFence = this::passFences;
@@ -47,11 +53,17 @@ final class PageIsolationSimulation {
     }
   }
 
+  /** Makes each transaction write the pages' table on one shard, as a checkout does. */
+  void useCheckoutTransactions() {
+    hasOtherTablePart = true;
+    PAIRED_KEYS.forEach(key -> simulation.bucketByKey.put(key, 0));
+  }
+
   void runRandomStep() {
     simulation.channel.advanceTimeBy(1, TimeUnit.MICROSECONDS);
     switch (simulation.random.nextInt(40)) {
       case 0 -> startTransaction();
-      case 1 -> startAutocommitWrite();
+      case 1 -> startSingleKeyWrite();
       case 2, 3 -> readSingleKey();
       case 4, 5, 6 -> readPage();
       case 7 -> inquireDecision();
@@ -59,7 +71,7 @@ final class PageIsolationSimulation {
     }
   }
 
-  private void startTransaction() {
+  void startTransaction() {
     if (keysInFlight.contains(PAIRED_KEYS.getFirst())
         || !PAIRED_KEYS.stream().allMatch(this::admitsWrite)) {
       return;
@@ -91,7 +103,15 @@ final class PageIsolationSimulation {
     }
     CompletableFuture<Void> decision =
         CompletableFuture.allOf(prepared.toArray(CompletableFuture<?>[]::new))
-            .thenCompose(_ -> simulation.awaitEvent());
+            .thenCompose(_ -> simulation.awaitEvent())
+            .thenRun(
+                () -> {
+                  if (hasOtherTablePart) {
+                    isDecided = true;
+                    PAIRED_KEYS.forEach(key -> seenValues.put(key, value));
+                    readPage();
+                  }
+                });
     keysByShard.forEach(
         (shardId, keys) ->
             decision
@@ -119,42 +139,52 @@ final class PageIsolationSimulation {
     }
   }
 
-  private void startAutocommitWrite() {
+  private void startSingleKeyWrite() {
     if (!admitsWrite(SINGLE_KEY) || !keysInFlight.add(SINGLE_KEY)) {
       return;
     }
     long value = ++lastValue;
-    ReplyFence.Commit commit =
-        simulation.observers.get(getShardId(SINGLE_KEY)).beginCommit(getBuckets(SINGLE_KEY));
-    startWrite(
-        SINGLE_KEY,
-        value,
-        null,
-        reply ->
-            simulation
-                .awaitEvent()
-                .thenCompose(
-                    _ -> {
-                      simulation.commitRow(SINGLE_KEY, value);
-                      return simulation.awaitEvent();
-                    })
-                .thenCompose(
-                    _ -> {
-                      // A paused backend reports its commit long after that is visible.
-                      if (simulation.random.nextInt(4) == 0) {
-                        readSingleKey();
-                        simulation.advanceTime(300);
-                        readPage();
-                      }
-                      return simulation.awaitEvent();
-                    })
-                .thenRun(
-                    () -> {
-                      reply.run();
-                      commit.finish();
-                      simulation.runningWrites.remove(getBuckets(SINGLE_KEY));
-                      keysInFlight.remove(SINGLE_KEY);
-                    }));
+    CommitObserver observer = simulation.observers.get(getShardId(SINGLE_KEY));
+    if (hasLocalTransactions) {
+      var transaction =
+          new ShardRequest.Participation(
+              new TransactionId(3, value), Isolation.READ_COMMITTED, true, 1);
+      startWrite(SINGLE_KEY, value, transaction, Runnable::run);
+      commitSingleKey(
+          value,
+          observer.beginCommit(transaction.id()),
+          () -> observer.endTransaction(transaction.id(), true));
+    } else {
+      ReplyFence.Commit commit = observer.beginCommit(getBuckets(SINGLE_KEY));
+      startWrite(SINGLE_KEY, value, null, reply -> commitSingleKey(value, commit, reply));
+    }
+  }
+
+  private void commitSingleKey(long value, ReplyFence.Commit commit, Runnable observeEnd) {
+    simulation
+        .awaitEvent()
+        .thenCompose(
+            _ -> {
+              simulation.commitRow(SINGLE_KEY, value);
+              return simulation.awaitEvent();
+            })
+        .thenCompose(
+            _ -> {
+              // A paused backend reports its commit long after that is visible.
+              if (simulation.random.nextInt(4) == 0) {
+                readSingleKey();
+                simulation.advanceTime(300);
+                readPage();
+              }
+              return simulation.awaitEvent();
+            })
+        .thenRun(
+            () -> {
+              observeEnd.run();
+              commit.finish();
+              simulation.runningWrites.remove(getBuckets(SINGLE_KEY));
+              keysInFlight.remove(SINGLE_KEY);
+            });
   }
 
   private void startWrite(
@@ -199,7 +229,7 @@ final class PageIsolationSimulation {
             (_, sink) -> sink.accept(ShardReply.Completed.ofCommand("", 0)));
   }
 
-  private void readPage() {
+  void readPage() {
     Map<Long, Long> minValues = Map.copyOf(seenValues);
     long startNanos = simulation.channel.eventLoop().ticker().nanoTime();
     simulation.readPage(

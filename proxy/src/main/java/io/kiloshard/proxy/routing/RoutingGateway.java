@@ -287,8 +287,8 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
-    return getClient().getPageLimits().runPageFallback(read);
+  public <T> CompletableFuture<T> runPageFallback(String sql, Supplier<CompletableFuture<T>> read) {
+    return getClient().getPageLimits().runPageFallback(getTransaction() == null ? sql : null, read);
   }
 
   /** A page request to an agent carries neither a transaction nor start times. */
@@ -339,6 +339,11 @@ abstract class RoutingGateway implements ShardGateway {
   public boolean hasWritten() {
     Transaction transaction = getTransaction();
     return transaction != null && transaction.hasWritten();
+  }
+
+  public boolean hasWrittenOnShard(int shardId) {
+    Transaction transaction = getTransaction();
+    return transaction != null && transaction.hasWritten(shardId);
   }
 
   @Override

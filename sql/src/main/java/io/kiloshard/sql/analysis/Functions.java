@@ -60,7 +60,7 @@ public final class Functions {
   /** Backends are shared between clients, so nothing may outlive a transaction in one. */
   private static final Pattern SESSION_STATE =
       Pattern.compile(
-          "set_config|setseed|currval|lastval|pg_notify|pg_(try_)?advisory_(un)?lock\\w*"
+          "set_config|setseed|currval|lastval|pg_notify|pg_listening_channels|pg_(try_)?advisory_(un)?lock\\w*"
               + "|pg_(cancel|terminate)_backend|pg_stat_statements_reset|pg_logical_emit_message|pg_export_snapshot|set_limit|isn_weak");
 
   /** These reach rows that the planner cannot see, or store data that no move would copy. */
@@ -139,7 +139,7 @@ public final class Functions {
     if (SESSION_STATE.matcher(name).matches()) {
       throw SqlException.unsupported(
           "function " + name + " is not supported here, because it uses connection state",
-          "Call set_config and session advisory locks alone in a SELECT, with constants or"
+          "Call set_config, pg_notify and session advisory locks alone in a SELECT, with constants or"
               + " parameters. Use RETURNING instead of currval and lastval.");
     }
     if (HIDDEN_ACCESS.matcher(name).matches()) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +30,14 @@ public final class SessionCallParser {
           Map.entry("currval", "Use INSERT ... RETURNING."),
           Map.entry("lastval", "Use INSERT ... RETURNING."),
           Map.entry("setseed", "Generate seeded random values in the application."),
-          Map.entry("pg_notify", CommandParser.NOTIFY_HINT),
           Map.entry("pg_export_snapshot", "Read through a single connection."),
           Map.entry("inet_client_addr", "Read client_addr in pg_stat_activity."),
           Map.entry("inet_client_port", "Read client_port in pg_stat_activity."),
           Map.entry("current_query", "Pass the text as a parameter."),
           Map.entry("has_invalid_time", "Run the statement itself."));
+
+  private static final Set<String> QUEUE_FUNCTIONS =
+      Set.of("queue_notification", "take_notifications");
 
   private SessionCallParser() {}
 
@@ -58,7 +61,10 @@ public final class SessionCallParser {
           && !(KINDS.get(name) == SessionCall.Kind.PG_BACKEND_PID && namesActivity(tokens))) {
         throw SqlException.unsupported(
             name + "() is not supported" + (KINDS.containsKey(name) ? " in this position" : ""),
-            REFUSAL_HINTS.getOrDefault(name, "Call it in a SELECT of its own, without FROM."));
+            QUEUE_FUNCTIONS.contains(name)
+                ? "Call pg_notify."
+                : REFUSAL_HINTS.getOrDefault(
+                    name, "Call it in a SELECT of its own, without FROM."));
       }
     }
     return List.of();
@@ -85,6 +91,7 @@ public final class SessionCallParser {
     String schemaName = isQualified ? tokens.get(index - 2).value() : "pg_catalog";
     return kind == null
         ? REFUSAL_HINTS.containsKey(token.value())
+            || schemaName.equals("kiloshard") && QUEUE_FUNCTIONS.contains(token.value())
         : schemaName.equals(kind.getSchemaName());
   }
 
@@ -123,9 +130,7 @@ public final class SessionCallParser {
     }
     boolean mixesRowCounts =
         calls.size() > 1
-            && calls.stream()
-                .anyMatch(
-                    call -> call.kind() == SessionCall.Kind.NEXT_IDS || call.kind().usesSlot());
+            && calls.stream().anyMatch(call -> call.kind().returnsSet() || call.kind().usesSlot());
     return cursor.isAtEnd() && !mixesRowCounts ? calls : List.of();
   }
 
