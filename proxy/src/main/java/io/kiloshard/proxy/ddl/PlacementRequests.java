@@ -62,7 +62,10 @@ public final class PlacementRequests {
               }
               var end = new CompletableFuture<Void>();
               pollJobs(context, listTables(context, statement), null, end);
-              return end.thenCompose(_ -> ordinaryAction.get());
+              // After the table's running job, the statement may have to move rows after all.
+              return end.isDone()
+                  ? end.thenCompose(_ -> ordinaryAction.get())
+                  : end.thenCompose(_ -> executeStatement(engine, context, statement, ordinaryAction));
             });
   }
 

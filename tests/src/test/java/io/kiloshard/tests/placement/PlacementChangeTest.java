@@ -289,6 +289,21 @@ class PlacementChangeTest {
   @Test
   void sendsTheNoticeOfAWaitWhileTheStatementRuns() throws Exception {
     CompletableFuture<String> change = fixture.startHeldChange(migration, SHARD_SQL);
+    executeAfterHeldChange("ALTER TABLE items ADD note text");
+    assertThat(change.get()).isEqualTo(SUCCESS);
+  }
+
+  @Test
+  void restoresTheFormerPlacementAfterARunningChange() throws Exception {
+    CompletableFuture<String> change = fixture.startHeldChange(migration, SHARD_SQL);
+    executeAfterHeldChange("ALTER TABLE items SET (reference = false)");
+    assertThat(change.get()).isEqualTo(SUCCESS);
+    assertThat(fixture.getOptions("items")).isEqualTo("{}");
+    assertThat(queryLong(connection, "SELECT sum(id) FROM items")).isEqualTo(2_001_000);
+  }
+
+  /** Resumes the held change once {@code sql} has the notice that it waits for it. */
+  private void executeAfterHeldChange(String sql) throws Exception {
     try (Statement statement = connection.createStatement()) {
       var resume =
           CompletableFuture.runAsync(
@@ -300,11 +315,10 @@ class PlacementChangeTest {
                 }
               },
               Thread::startVirtualThread);
-      statement.execute("ALTER TABLE items ADD note text");
+      statement.execute(sql);
       resume.get();
       assertThat(statement.getWarnings().getMessage()).contains("wait for its placement change");
     }
-    assertThat(change.get()).isEqualTo(SUCCESS);
   }
 
   @Test
