@@ -2,13 +2,16 @@ package io.kiloshard.tests.stream;
 
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StreamFailoverTest {
   private static final String FIRST = "shard-0";
@@ -61,6 +64,37 @@ class StreamFailoverTest {
       follower.startFollowing();
       waitUntil("the slot fails", () -> follower.getFailure() != null);
       assertThat(follower.getFailure()).hasMessageContaining("slot was lost in a failover");
+    }
+  }
+
+  /** It is tagged, because the switchover must precede the agent's next check of the standby. */
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "a new shard's standby gets the decoding slot about 10 s after it is promotable",
+      withExceptions = AssertionError.class)
+  void keepsTheSlotAfterASwitchoverOfANewShard() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(1).withStandbys(1).start();
+        Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE items (id int PRIMARY KEY) WITH (shard_key = 'id')",
+          "CREATE PUBLICATION shop FOR ALL TABLES",
+          "SELECT pg_create_logical_replication_slot('live', 'pgoutput')");
+      cluster.runCommand("shard", "add");
+      waitUntil(
+          "the new standby is promotable",
+          () -> !cluster.getStatus().at("/shards/1/promotable_standbys").isEmpty());
+      cluster.runCommand("shard", "switchover", "shard-1");
+      Sql.executeSql(connection, "INSERT INTO items SELECT generate_series(1, 100)");
+
+      assertThatCode(
+              () -> {
+                try (var consumer = new StreamConsumer(cluster, 0, "live", "shop")) {
+                  consumer.readTransaction();
+                }
+              })
+          .doesNotThrowAnyException();
     }
   }
 
