@@ -75,6 +75,8 @@ So once the lag is delivered, a subscriber that watches only the index needs no 
 The price is that a merchant's pages query the shard for as long as the transaction is open, even if it rolls back. A deep OFFSET page of that merchant queries all shards for that time.
 
 `PageIsolationTest` has checkouts whose other part becomes visible first. Without the wait for the lag's delivery it fails at try 11, and without the pin at try 1.
+`bin/verify --skip-schema-changes` with 4 agents checked 808,425 operations through 34 faults and 32 moves, without a violation.
+A script read a checkout's stock row and then its merchant's page while agents were paused. None of 12,437 pages was wrong, and 727 followed a commit that was not yet acknowledged.
 
 Commit 18e91ecd delays every RPC reply, and switches the pins inside one running cluster. It had 8 agents on 10 CPUs of a host with a load average near 100. Three alternating runs:
 
