@@ -183,7 +183,10 @@ class OpenTransactionMoveTest {
       var move =
           CompletableFuture.runAsync(
               () -> cluster.runCommand("bucket", "move", bucket, "--to", "shard-0"));
-      Polling.waitUntil("the copy waits", cluster::hasLockWaiter);
+      // On the source, the creation of the slot can wait too, and would then wait for the action.
+      Polling.waitUntil(
+          "the copy waits",
+          () -> queryLong(target, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
       action.execute();
       executeSql(target, "ROLLBACK");
       move.join();
