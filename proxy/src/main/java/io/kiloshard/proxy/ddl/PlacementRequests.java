@@ -65,7 +65,8 @@ public final class PlacementRequests {
               // After the table's running job, the statement may have to move rows after all.
               return end.isDone()
                   ? end.thenCompose(_ -> ordinaryAction.get())
-                  : end.thenCompose(_ -> executeStatement(engine, context, statement, ordinaryAction));
+                  : end.thenCompose(
+                      _ -> executeStatement(engine, context, statement, ordinaryAction));
             });
   }
 
