@@ -36,7 +36,7 @@ Three such failures lead to a read of all shards. On a slow shard, ordinary comm
 | A fallback keeps its permit for 5 s instead of 0.5 s against the same statement. Expired permits admitted at least 1,024 fallbacks a second, however slow the shards were | It only waits |
 | A shared page reads all shards after three attempts with a later commit. Before, one sufficed after two lapses | It changes only the next path |
 
-The first three were not measured apart. **The limits of 512 do not bind on one host**, so only unit tests show the fourth and the seventh. The last came after the measurements.
+The first three were not measured apart. **The limits of 512 do not bind on one host**, so only unit tests show the fourth and the seventh. The last came after the first series.
 
 | Rejected | Reason |
 |---|---|
@@ -50,7 +50,7 @@ The first three were not measured apart. **The limits of 512 do not bind on one 
 ## Measurement
 
 `benchmarks/page-overload`, and beside it the same with `--variant standard --merchants 5`, each on 16 cores of an otherwise idle host. Three alternating runs, each on a new cluster. No answer was wrong.
-The rates without a fault are those of the first 15 s, while the JVMs compile. The slow shards rejected about an eighth to a fifth of the operations in both versions.
+The rates without a fault are those of the first 15 s, while the JVMs compile. The slow shards rejected 10 to 20% of the operations in both versions.
 
 | | 511a5782 | With all changes |
 |---|---|---|
@@ -69,6 +69,21 @@ The rates without a fault are those of the first 15 s, while the JVMs compile. T
 
 In `marketplace`, a page now costs the shards about the same with the faults as without. The orders that need a slow shard wait longer; presumably more connections queue there, since fewer wait for pages.
 Five merchants do not collapse on 8 shards with either version.
+
+Their lower rate was checked in a second series with `--healthy-seconds 20`, beside the standard mix, at commit f9b0ef15. The host's other tenants took 2 to 8% of its CPU time in four of the six runs.
+
+| | 511a5782 | f9b0ef15 |
+|---|---|---|
+| **Standard mix** | | |
+| Ops/s without a fault | 11,276; 15,243; 10,608 | 14,378; 13,497; 10,662 |
+| With the faults | 11,328; 13,323; 6,839 | 16,492; 11,479; 11,880 |
+| Pages' p99, ms | 1,280; 1,156; 3,076 | 590; 920; 1,495 |
+| **5 merchants** | | |
+| Ops/s without a fault | 9,492; 12,946; 10,060 | 11,860; 11,886; 9,465 |
+| With the faults | 9,963; 10,719; 9,614 | 16,033; **9,405**; 13,213 |
+| Pages' p99, ms | 945; 297; 2,314 | 280; **1,679**; 606 |
+
+The two series disagree about five merchants, so neither a gain nor a loss is shown. Nothing has run at full size.
 
 ## What remains
 
