@@ -18,5 +18,6 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 |---|---|---|---|
 | `StreamFaultTest` | The consumer notices its proxy's crash after 20 s, and by then bucket 0 can have moved to a shard with other OIDs | [Traced and forced](bugs/replayed-change-has-other-oid.md) | Each OID is compared with the home shard's catalog |
 | `ChangeStreamTest.hidesTheDeletionOfAMovesCopiesUnderANewPrimaryKey` | It took any lock waiter for the cleanup, but the creation of the move's slot also waits for each open write transaction | Failed with such a transaction on the source, and passes with it now | It waits for a waiter on the locked table |
+| `SlowShardTest.writeDoesNotStartAfterItsStatementTimeout`, and any test that sends a request right after `pauseNode` | SIGSTOP goes to a JVM's main thread, and the other threads keep running until that one is scheduled | One failure, in which the write of a paused agent succeeded. On overloaded CPUs, a small JVM answered 49 of 400 requests after `kill` had returned, and none once its state was `T` | `pauseNode` waits for that state |
 
 ## Older cluster tests, timed tests and the harness

@@ -28,10 +28,12 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A cluster of real processes on loopback. Closing it deletes its data and keeps its logs in
@@ -39,6 +41,7 @@ import java.util.Properties;
  * controller-0, metadata-0 and so on.
  */
 public final class TestCluster implements AutoCloseable {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(90);
   private static TestCluster sharedCluster;
 
   private final PortBlock ports;
@@ -216,8 +219,29 @@ public final class TestCluster implements AutoCloseable {
     getProcess(nodeName);
   }
 
+  /**
+   * Returns once the node has stopped. SIGSTOP goes to a JVM's main thread, and the other threads
+   * keep serving requests until that one is scheduled.
+   */
   public void pauseNode(String nodeName) {
-    Signals.signalProcessTree("STOP", getPid(nodeName));
+    long pid = getPid(nodeName);
+    Signals.signalProcessTree("STOP", pid);
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    // The interval of Polling would lengthen the pause.
+    while (isRunning(pid)) {
+      assertThat(System.nanoTime() - deadlineNanos).as("%s stops", nodeName).isNegative();
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  /** Returns false for a process that has stopped or exited. */
+  private static boolean isRunning(long pid) {
+    try {
+      String statistics = Files.readString(Path.of("/proc/" + pid + "/stat"));
+      return "RSD".indexOf(statistics.charAt(statistics.lastIndexOf(')') + 2)) >= 0;
+    } catch (IOException exited) {
+      return false;
+    }
   }
 
   public void resumeNode(String nodeName) {
