@@ -53,6 +53,7 @@ time. The [manual](../README.md#manual) describes today's.
 | Entry | Conclusion |
 |---|---|
 | [sql-parser](sql-parser.md) | An own parser, for exact spans and bounded cost |
+| [listen-notify](listen-notify.md) | One relay in memory, with an intent before each commit, so that a loss is always noticed |
 | [distributed-planner](distributed-planner.md) | Shards evaluate every expression; the proxy only routes and merges |
 | [timestamps-on-many-machines](timestamps-on-many-machines.md) | On eight database machines, reads keep their timestamps and few replies wait; the slowest VM sets the rate |
 | [batch-jobs](batch-jobs.md) | CREATE TABLE AS, temporary tables and materialized views are sequences of ordinary statements on ordinary tables |
@@ -118,6 +119,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |
 | [hot-rows](hot-rows.md) | Waiters for a row queue in the agent, without a backend |
+| [marketplace](marketplace.md) | The hottest row's round trips limit it. A transaction's index lag begins at its write, which removes one of three |
 | [pipelines](pipelines.md) | A pipeline runs concurrently unless a client could tell, and clients share commits |
 | [escrow](escrow.md) | Reservations in the agent, committed in groups |
 | [report-class](report-class.md) | A read that uses much CPU time gets idle priority, and a quarter of the CPUs |

@@ -21,3 +21,7 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 | `SlowShardTest.writeDoesNotStartAfterItsStatementTimeout`, and any test that sends a request right after `pauseNode` | SIGSTOP goes to a JVM's main thread, and the other threads keep running until that one is scheduled | One failure, in which the write of a paused agent succeeded. On overloaded CPUs, a small JVM answered 49 of 400 requests after `kill` had returned, and none once its state was `T` | `pauseNode` waits for that state |
 
 ## Older cluster tests, timed tests and the harness
+
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| Any test that crashes a shard or restores a copied disk | Product. `postmaster.pid` and the socket's lock file keep the lost server's PID, and PostgreSQL refuses to start while any process of its account has that PID. With 32,768 PIDs, a busy test host reuses each one about every 95 s. A reboot of a host with several shards is the likelier case in production | Found by reading, and not seen by chance. `SupervisorTest.startsAShardWhoseLockFilesHaveThePidOfAnotherServer` forces it, and fails without the fix | The launcher deletes a lock file whose PID has another working directory |

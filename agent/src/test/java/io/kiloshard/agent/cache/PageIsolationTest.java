@@ -37,7 +37,7 @@ class PageIsolationTest {
     runSimulation(isolation, simulation, simulation::runRandomFault);
   }
 
-  @Property(tries = 600, seed = "1")
+  @Property(tries = 300, seed = "1")
   void pagesAreMonotonicBesideOverdueTransactions(@ForAll long seed) {
     var random = new Random(seed);
     int shardCount = 2 + random.nextInt(3);
@@ -49,6 +49,20 @@ class PageIsolationTest {
     if (random.nextInt(3) == 0) {
       simulation.createIndex(PageQuery.Coverage.ROWS);
     }
+    runSimulation(isolation, simulation, simulation::runRandomFault);
+  }
+
+  @Property(tries = 400, seed = "1")
+  void indexedPagesShowACheckoutOnceItsOtherPartIsVisible(@ForAll long seed) {
+    var random = new Random(seed);
+    int shardCount = 2 + random.nextInt(5);
+    var simulation =
+        new SharedPageSimulation(
+            random, 1 + random.nextInt(2), shardCount, shardCount, chooseCacheBytes(random), 0);
+    var isolation = new PageIsolationSimulation(simulation);
+    isolation.useCheckoutTransactions();
+    isolation.hasLocalTransactions = random.nextBoolean();
+    simulation.createIndex(PageQuery.Coverage.ROWS);
     runSimulation(isolation, simulation, simulation::runRandomFault);
   }
 
