@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.activity.ActivityReporter;
 import io.kiloshard.agent.activity.HealthMetrics;
 import io.kiloshard.agent.backup.ArchiveService;
@@ -68,7 +69,7 @@ public final class AgentServer implements ReloadableServer {
     metrics = MetricsServer.start(config, nodeName);
     group = Transport.createEventLoopGroup("agent", config.getInt(Setting.AGENT_EVENT_LOOPS));
     cacheGroup =
-        Transport.createEventLoopGroup("page-cache", config.getInt(Setting.AGENT_EVENT_LOOPS));
+        SharedPageLoop.createCacheLoops(config.getInt(Setting.AGENT_EVENT_LOOPS));
     clockSampler = ClockSampler.start(config, nodeName, metrics.getRegistry());
     context =
         new AgentContext(

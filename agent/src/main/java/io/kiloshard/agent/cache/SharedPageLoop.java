@@ -6,6 +6,8 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.kiloshard.core.net.Transport;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
@@ -16,6 +18,9 @@ import java.util.function.ObjLongConsumer;
  * All methods and sinks run on the shard loop.
  */
 public final class SharedPageLoop {
+  /** Pages arrive as tasks and leases on sockets, so a backlog of pages must not delay the reads. */
+  private static final long TASK_QUANTUM_MILLIS = 2;
+
   private final AgentContext agent;
   private final EventLoop shardLoop;
   private final EventLoop cacheLoop;
@@ -62,6 +67,10 @@ public final class SharedPageLoop {
             agent.getConfig().getInt(Setting.SHARED_PAGE_RELAY_RATE),
             registry,
             network);
+  }
+
+  public static EventLoopGroup createCacheLoops(int loopCount) {
+    return Transport.createEventLoopGroup("page-cache", loopCount, TASK_QUANTUM_MILLIS);
   }
 
   /** Creates the shard loop's publisher, whose revocations use this cache's connections. */

@@ -71,12 +71,14 @@ final class SharedPageRead implements PageSource {
         index = undecidedIndexes.nextSetBit(index + 1)) {
       Assignment shard = assignments.get(index);
       HeldLease lease = subscriber.requestLease(shard.shardId(), nowNanos);
-      if (lease != null || !isAwaited.test(shard.shardId())) {
-        undecidedIndexes.clear(index);
-        leasedIndexes.set(index, lease != null);
+      // Visiting the other shards too would multiply the cost of each waiting page by their count.
+      if (lease == null && isAwaited.test(shard.shardId())) {
+        return false;
       }
+      undecidedIndexes.clear(index);
+      leasedIndexes.set(index, lease != null);
     }
-    return undecidedIndexes.isEmpty();
+    return true;
   }
 
   /** Returns the range of the schema versions in the leases of {@code group}. */

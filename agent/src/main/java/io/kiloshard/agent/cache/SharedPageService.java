@@ -9,7 +9,10 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Queue;
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -33,6 +36,7 @@ final class SharedPageService {
   private static final long CONSISTENCY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long RETRY_INTERVAL_MILLIS = 50;
+  private static final int RETRIES_PER_TASK = 8;
   private static final int MAX_WAITING_COUNT = 8192;
   private static final int MAX_RESTART_COUNT = 8;
 
@@ -54,7 +58,8 @@ final class SharedPageService {
   private final SharedPageMetrics metrics;
   private final Map<Long, SharedPageRead> readsByQueryId = new HashMap<>();
   private final Map<Integer, Lapse> lapsesByShard = new HashMap<>();
-  private List<Runnable> waitingReads = new ArrayList<>();
+  private final List<Runnable> waitingReads = new ArrayList<>();
+  private final Queue<Runnable> dueReads = new ArrayDeque<>();
   private boolean isRetryScheduled;
   private boolean hasNewLease;
   private long lastQueryId;
@@ -193,9 +198,23 @@ final class SharedPageService {
   }
 
   private void retryWaitingReads() {
-    List<Runnable> reads = waitingReads;
-    waitingReads = new ArrayList<>();
-    reads.forEach(Runnable::run);
+    boolean isRunning = !dueReads.isEmpty();
+    dueReads.addAll(waitingReads);
+    waitingReads.clear();
+    if (!isRunning) {
+      runDueReads();
+    }
+  }
+
+  /** Thousands of pages in one task would outlast the leases for which they have waited. */
+  private void runDueReads() {
+    if (dueReads.size() > RETRIES_PER_TASK) {
+      loop.execute(this::runDueReads);
+    }
+    Stream.generate(dueReads::poll)
+        .limit(Math.min(dueReads.size(), RETRIES_PER_TASK))
+        .toList()
+        .forEach(Runnable::run);
   }
 
   private boolean isLeaseAwaited(int shardId, long waitedNanos) {
@@ -224,7 +243,7 @@ final class SharedPageService {
   }
 
   private boolean canWait(long elapsedNanos, long maxNanos) {
-    return elapsedNanos < maxNanos && waitingReads.size() < MAX_WAITING_COUNT;
+    return elapsedNanos < maxNanos && waitingReads.size() + dueReads.size() < MAX_WAITING_COUNT;
   }
 
   private void startRead(SharedPageRead read, ShardRequest.ReadPage leased) {

@@ -9,6 +9,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.Executor;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -61,9 +66,29 @@ public final class Transport {
         threadCount,
         new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)),
         chooserFactory,
-        EPOLL
-            ? EpollIoHandler.newFactory(0, () -> BusyPoller.STRATEGY)
-            : NioIoHandler.newFactory());
+        createHandlerFactory());
+  }
+
+  /**
+   * Creates loops that read their sockets after {@code quantumMillis} of tasks, as checked after
+   * every 64 of them. By default, Netty runs tasks for a second while more keep arriving.
+   */
+  public static EventLoopGroup createEventLoopGroup(
+      String threadName, int threadCount, long quantumMillis) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(threadName, true), createHandlerFactory()) {
+      @Override
+      protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... args) {
+        return new SingleThreadIoEventLoop(
+            this, executor, factory, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), quantumMillis);
+      }
+    };
+  }
+
+  private static IoHandlerFactory createHandlerFactory() {
+    return EPOLL
+        ? EpollIoHandler.newFactory(0, () -> BusyPoller.STRATEGY)
+        : NioIoHandler.newFactory();
   }
 
   public static List<EventLoop> listEventLoops(EventLoopGroup group) {
