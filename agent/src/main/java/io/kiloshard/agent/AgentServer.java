@@ -1,9 +1,9 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.activity.ActivityReporter;
 import io.kiloshard.agent.activity.HealthMetrics;
 import io.kiloshard.agent.backup.ArchiveService;
+import io.kiloshard.agent.cache.SharedPageLoop;
 import io.kiloshard.agent.durability.CommitWitness;
 import io.kiloshard.agent.exchange.AgentExchanges;
 import io.kiloshard.agent.health.MachineReporter;
@@ -68,8 +68,7 @@ public final class AgentServer implements ReloadableServer {
   private AgentServer(ClusterConfig config, String nodeName) {
     metrics = MetricsServer.start(config, nodeName);
     group = Transport.createEventLoopGroup("agent", config.getInt(Setting.AGENT_EVENT_LOOPS));
-    cacheGroup =
-        SharedPageLoop.createCacheLoops(config.getInt(Setting.AGENT_EVENT_LOOPS));
+    cacheGroup = SharedPageLoop.createCacheLoops(config.getInt(Setting.AGENT_EVENT_LOOPS));
     clockSampler = ClockSampler.start(config, nodeName, metrics.getRegistry());
     context =
         new AgentContext(

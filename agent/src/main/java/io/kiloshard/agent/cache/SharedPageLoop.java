@@ -2,12 +2,12 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.kiloshard.core.net.Transport;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
@@ -18,7 +18,9 @@ import java.util.function.ObjLongConsumer;
  * All methods and sinks run on the shard loop.
  */
 public final class SharedPageLoop {
-  /** Pages arrive as tasks and leases on sockets, so a backlog of pages must not delay the reads. */
+  /**
+   * Pages arrive as tasks and leases on sockets, so a backlog of pages must not delay the reads.
+   */
   private static final long TASK_QUANTUM_MILLIS = 2;
 
   private final AgentContext agent;
