@@ -3,6 +3,7 @@ package io.kiloshard.agent.recovery;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.snapshot.ConstructedSnapshots;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.OldTransactions;
 import java.sql.Connection;
@@ -33,7 +34,7 @@ public final class OldTransactionReporter {
       SELECT pid, (1000 * extract(epoch FROM now() - xact_start))::int8, usename, state,
              pg_blocking_pids(pid), query
       FROM pg_stat_activity
-      WHERE backend_type = 'client backend' AND xact_start IS NOT NULL""";
+      WHERE backend_type = 'client backend' AND xact_start IS NOT NULL AND pid <> ALL (?)""";
 
   private OldTransactionReporter() {}
 
@@ -72,10 +73,12 @@ public final class OldTransactionReporter {
           .listBackends()
           .forEach(use -> idsByPid.put(use.pid(), use.transactionId().toString()));
       idsByPid.put(0, "prepared");
+      // These transactions last for seconds after a late read, and belong to no client.
+      List<Integer> holderPids = shard.getService(ConstructedSnapshots.class).listHolderPids();
       List<OldTransactions.Entry> running =
           shard.withConnection(
               connection ->
-                  queryEntries(connection, pid -> idsByPid.getOrDefault(pid, "pid " + pid)));
+                  queryEntries(connection, holderPids, pid -> idsByPid.getOrDefault(pid, "pid " + pid)));
       return Stream.concat(
               running.stream(),
               shard.getService(TransactionControl.class).listWithoutBackend().stream())
@@ -87,10 +90,11 @@ public final class OldTransactionReporter {
   }
 
   private static List<OldTransactions.Entry> queryEntries(
-      Connection connection, Function<Integer, String> idFormatter) throws SQLException {
+      Connection connection, List<Integer> omittedPids, Function<Integer, String> idFormatter) throws SQLException {
     var entries = new ArrayList<OldTransactions.Entry>();
-    try (var query = connection.prepareStatement(QUERY);
-        var rows = query.executeQuery()) {
+    try (var query = connection.prepareStatement(QUERY)) {
+      query.setArray(1, connection.createArrayOf("int4", omittedPids.toArray()));
+      var rows = query.executeQuery();
       while (rows.next()) {
         entries.add(
             new OldTransactions.Entry(

@@ -22,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +111,7 @@ public final class ConstructedSnapshots {
   private final List<SnapshotHolder> holders = new ArrayList<>();
 
   private final List<SnapshotHolder> retiredHolders = new ArrayList<>();
+  private final Set<Integer> holderPids = ConcurrentHashMap.newKeySet();
   private final BitSet usedFileIndexes = new BitSet();
   private final HistoryLength historyLength = new HistoryLength(Environment::getNanos);
 
@@ -162,6 +165,11 @@ public final class ConstructedSnapshots {
   /** Thread-safe. */
   public boolean isAvailable() {
     return layout != null;
+  }
+
+  /** Returns the PIDs of the backends with a holder's transaction. Thread-safe. */
+  public List<Integer> listHolderPids() {
+    return List.copyOf(holderPids);
   }
 
   /** Must be called for each read at a timestamp, because a later one may need a holder. */
@@ -381,7 +389,7 @@ public final class ConstructedSnapshots {
       closeRetiredHolders();
     }
     if (holders.size() < CURRENT_HOLDER_COUNT && countHolders() < maxHolderCount) {
-      holders.add(new SnapshotHolder(pool, isolation.getClock(), Objects.requireNonNull(layout)));
+      holders.add(new SnapshotHolder(pool, holderPids, isolation.getClock(), Objects.requireNonNull(layout)));
       openStandbyHolders();
     }
   }

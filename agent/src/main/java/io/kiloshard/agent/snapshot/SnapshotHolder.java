@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class SnapshotHolder {
   private long beginNanos = startNanos;
 
   private final BackendPool pool;
+  private final Set<Integer> holderPids;
   private final CompletableFuture<Backend> backend;
   private final CompletableFuture<SnapshotFile> file;
 
@@ -54,13 +56,18 @@ final class SnapshotHolder {
   /** Null unless a read on a standby has been recent. */
   @Nullable StandbyHolder standbyHolder;
 
-  SnapshotHolder(BackendPool pool, ShardClock clock, Layout layout) {
+  /** {@code holderPids} contains the backend's PID from before BEGIN until after the rollback. */
+  SnapshotHolder(BackendPool pool, Set<Integer> holderPids, ShardClock clock, Layout layout) {
     this.pool = pool;
+    this.holderPids = holderPids;
     backend = pool.acquireBackend(BackendPool.Purpose.SHARED, BackendPool.SUPERUSER_SETTINGS);
     var export = new Command(EXPORT);
     file =
         backend
-            .thenCompose(leased -> leased.runCommands(List.of(new Command(BEGIN), export)))
+            .thenCompose(leased -> {
+ holderPids.add(leased.getPid());
+ return leased.runCommands(List.of(new Command(BEGIN), export));
+})
             .thenApply(
                 _ -> {
                   startTimestamp = clock.getLastTimestamp();
@@ -144,6 +151,7 @@ final class SnapshotHolder {
                 leased ->
                     leased
                         .rollBack()
+.whenComplete((_, _) -> holderPids.remove(leased.getPid()))
                         .thenRun(() -> pool.releaseBackend(BackendPool.Purpose.SHARED, leased))));
   }
 

@@ -6,6 +6,7 @@ import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.clock.ClusterClock;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.tests.harness.TestCluster;
@@ -24,6 +25,8 @@ class LateTimestampTest {
 
   /** Above the longest history without late reads, which REPEATABLE READ makes 1.5 s. */
   private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_800);
+
+  private static final String HOLDER_QUERY_PATTERN = "(?s).*(pg_current_snapshot|vxid:).*";
 
   private final TestCluster cluster = TestCluster.getShared();
   private Connection connection;
@@ -57,6 +60,25 @@ class LateTimestampTest {
   @Test
   void shardServesLateReadsOnceItHasSeenOne() {
     waitUntil("the shard serves a late read", this::tryLateRead);
+  }
+
+  /** A served late read proves that a snapshot holder is older than {@link #DELAY_NANOS}. */
+  @Test
+  void statusOmitsTheSnapshotHoldersOfLateReads() throws SQLException {
+    waitUntil("the shard serves a late read", this::tryLateRead);
+    String lockQuery = SELECT_VERSION + " FOR UPDATE";
+    try (Connection lockOwner = cluster.openConnection()) {
+      executeSql(lockOwner, "BEGIN", lockQuery);
+
+      waitUntil(
+          "status lists the open transaction",
+          () -> {
+            JsonNode transactions = cluster.getStatus().get("old_transactions");
+            List<String> queries = transactions.findValuesAsText("query");
+            assertThat(queries).noneMatch(query -> query.matches(HOLDER_QUERY_PATTERN));
+            return queries.stream().anyMatch(query -> query.contains("late_counters"));
+          });
+    }
   }
 
   /** Returns false if the shard refuses the read. */
