@@ -78,7 +78,8 @@ public final class OldTransactionReporter {
       List<OldTransactions.Entry> running =
           shard.withConnection(
               connection ->
-                  queryEntries(connection, holderPids, pid -> idsByPid.getOrDefault(pid, "pid " + pid)));
+                  queryEntries(
+                      connection, holderPids, pid -> idsByPid.getOrDefault(pid, "pid " + pid)));
       return Stream.concat(
               running.stream(),
               shard.getService(TransactionControl.class).listWithoutBackend().stream())
@@ -90,7 +91,8 @@ public final class OldTransactionReporter {
   }
 
   private static List<OldTransactions.Entry> queryEntries(
-      Connection connection, List<Integer> omittedPids, Function<Integer, String> idFormatter) throws SQLException {
+      Connection connection, List<Integer> omittedPids, Function<Integer, String> idFormatter)
+      throws SQLException {
     var entries = new ArrayList<OldTransactions.Entry>();
     try (var query = connection.prepareStatement(QUERY)) {
       query.setArray(1, connection.createArrayOf("int4", omittedPids.toArray()));

@@ -389,7 +389,9 @@ public final class ConstructedSnapshots {
       closeRetiredHolders();
     }
     if (holders.size() < CURRENT_HOLDER_COUNT && countHolders() < maxHolderCount) {
-      holders.add(new SnapshotHolder(pool, holderPids, isolation.getClock(), Objects.requireNonNull(layout)));
+      holders.add(
+          new SnapshotHolder(
+              pool, holderPids, isolation.getClock(), Objects.requireNonNull(layout)));
       openStandbyHolders();
     }
   }

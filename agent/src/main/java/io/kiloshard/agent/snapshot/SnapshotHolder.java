@@ -64,10 +64,11 @@ final class SnapshotHolder {
     var export = new Command(EXPORT);
     file =
         backend
-            .thenCompose(leased -> {
- holderPids.add(leased.getPid());
- return leased.runCommands(List.of(new Command(BEGIN), export));
-})
+            .thenCompose(
+                leased -> {
+                  holderPids.add(leased.getPid());
+                  return leased.runCommands(List.of(new Command(BEGIN), export));
+                })
             .thenApply(
                 _ -> {
                   startTimestamp = clock.getLastTimestamp();
@@ -151,7 +152,7 @@ final class SnapshotHolder {
                 leased ->
                     leased
                         .rollBack()
-.whenComplete((_, _) -> holderPids.remove(leased.getPid()))
+                        .whenComplete((_, _) -> holderPids.remove(leased.getPid()))
                         .thenRun(() -> pool.releaseBackend(BackendPool.Purpose.SHARED, leased))));
   }
 
