@@ -292,6 +292,7 @@ One entry for each bug of 593509b0 or of a later fix. The manual lists those tha
 - [An outer join lost its unmatched rows](bugs/outer-join-loses-rows.md)
 - [Overload outlasted a slow shard (K20)](bugs/overload-outlasts-slow-shard.md)
 - [A move failed after DROP ATTRIBUTE on a global index's key](bugs/dropped-attribute-stops-moves.md)
+- [A cached page showed part of a transaction, or a row that the next page lacked](bugs/page-shows-unacknowledged-write.md)
 - [A sorted `FOR UPDATE` returned rows out of order](bugs/sorted-lock-merges-new-keys.md)
 - [`pg_restore --jobs` omitted a global index](bugs/parallel-restore-omits-global-index.md)
 - [A statement that was parsed after ALTER COLUMN TYPE got the former parameter types](bugs/parse-uses-outdated-types.md)

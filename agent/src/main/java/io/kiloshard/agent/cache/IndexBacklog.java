@@ -194,6 +194,17 @@ public final class IndexBacklog {
     change.complete(null);
   }
 
+  /**
+   * Tests whether a subscriber other than {@code watcher} may still answer the partition's pages
+   * from entries that lack the last recorded commit.
+   */
+  boolean mayOtherWatcherLackLag(Subscription watcher, TableName table, long partitionHash) {
+    Lag lag = lagsByPartition.get(partitionHash);
+    return (!shardLagDelivery.isDone() || lag != null && !lag.delivery.isDone())
+        && publisher.getWatchers(getWatchHash(table, partitionHash)).stream()
+            .anyMatch(other -> !other.equals(watcher));
+  }
+
   /** Sends a new watcher the lags that have already begun. */
   void replayLags(Subscription subscription, long watchHash) {
     lagsByPartition.forEach(

@@ -127,7 +127,8 @@ public final class PageCache {
 
   /**
    * Replaces {@code old} by a listing for {@code group}. A move changes no row, so a shard is stale
-   * only if one of its buckets was stale or absent before.
+   * only if one of its buckets was stale or absent before, or has a pending write. The old group
+   * can have split that write's shard over two assignments, of which only one shows the write.
    */
   Listing regroupListing(Listing old, PageCall.Lookup lookup, ShardGroup group) {
     Listing.Snapshot snapshot = old.getSnapshot();
@@ -140,17 +141,22 @@ public final class PageCache {
     if (snapshot == null) {
       return listing;
     }
-    listing.setSnapshot(regroupSnapshot(snapshot, old, listing));
-    old.segments.forEach(segment -> listing.segments.add(regroupSnapshot(segment, old, listing)));
+    BucketSet pendingBuckets = pendingWrites.findBuckets(old.tableSlot, lookup.partitionHash());
+    listing.setSnapshot(regroupSnapshot(snapshot, old, listing, pendingBuckets));
+    old.segments.forEach(
+        segment -> listing.segments.add(regroupSnapshot(segment, old, listing, pendingBuckets)));
     updateSize(listing);
     return listing;
   }
 
   private static Listing.Snapshot regroupSnapshot(
-      Listing.Snapshot snapshot, Listing old, Listing listing) {
+      Listing.Snapshot snapshot, Listing old, Listing listing, BucketSet pendingBuckets) {
     ShardGroup group = listing.key.group();
     BucketSet oldBuckets = old.key.group().getBuckets();
-    BucketSet currentBuckets = oldBuckets.subtract(old.findStaleBuckets(snapshot, old.writeTimes));
+    BucketSet currentBuckets =
+        oldBuckets
+            .subtract(old.findStaleBuckets(snapshot, old.writeTimes))
+            .subtract(pendingBuckets);
     // A version of 0 precedes the listing's creation, so its shard is stale.
     long[] versions = new long[listing.writeTimes.length];
     for (int index = 0; index < versions.length; index++) {

@@ -276,7 +276,11 @@ final class PageRead {
     int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows(), lookup);
     int end = start + request.rowCount();
     boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
-    if (found != null && snapshot != null && isCovered && isCurrent(found)) {
+    if (found != null
+        && snapshot != null
+        && isCovered
+        && isCurrent(found)
+        && !maySplitWrite(found, lookup)) {
       recordRead(found);
       plan.recordLookup(/* hasListing= */ true);
       queries.recordCommitStart(snapshot.commitStartNanos());
@@ -461,6 +465,12 @@ final class PageRead {
     long[] versions = arrivalVersions != null ? arrivalVersions : cache.readVersions(listing);
     return listing.key.group().getBuckets().equals(request.group().getBuckets())
         && findStaleBuckets(listing, versions).isEmpty();
+  }
+
+  /** An outdated group's refresh can have read only some buckets of one shard's pending write. */
+  private boolean maySplitWrite(Listing listing, PageCall.Lookup lookup) {
+    return !listing.key.group().equals(request.group())
+        && !cache.pendingWrites.findBuckets(listing.tableSlot, lookup.partitionHash()).isEmpty();
   }
 
   /** Must follow a successful query, which proves that writes may return the same columns. */

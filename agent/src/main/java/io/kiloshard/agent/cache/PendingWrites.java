@@ -145,6 +145,13 @@ final class PendingWrites {
     return writes;
   }
 
+  /** Returns the buckets of the partition's writes that are pending now. */
+  BucketSet findBuckets(int tableSlot, Long partitionHash) {
+    return listWrites(tableSlot, partitionHash, loop.ticker().nanoTime()).stream()
+        .map(entry -> entry.write.buckets())
+        .reduce(BucketSet.EMPTY, BucketSet::union);
+  }
+
   /** Waits for the partition's writes that are pending now. */
   CompletableFuture<BucketSet> awaitWrites(int tableSlot, Long partitionHash) {
     return awaitWrites(listWrites(tableSlot, partitionHash, loop.ticker().nanoTime()));

@@ -157,14 +157,16 @@ public final class ShardPublisher {
   void publishWrite(
       BucketSet buckets, long partitionHash, @Nullable WrittenRow row, long commitAgeNanos) {
     List<Subscription> watchers = publisher.getWatchers(partitionHash);
+    boolean sendsRow =
+        row != null
+            && watchers.size() == 1
+            && activationDelivery.isDone()
+            && !indexBacklog.mayOtherWatcherLackLag(
+                watchers.getFirst(), row.format().table(), partitionHash);
     publishChange(
         watchers,
         new ChangeBatch.PartitionChange(
-            shardId,
-            buckets,
-            partitionHash,
-            watchers.size() == 1 && activationDelivery.isDone() ? row : null,
-            commitAgeNanos));
+            shardId, buckets, partitionHash, sendsRow ? row : null, commitAgeNanos));
   }
 
   void publishTableChange(BucketSet buckets, TableName table) {
