@@ -6,6 +6,7 @@ import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,13 @@ public final class SchemaExports {
   private static final String[] DUMP_DEPENDENCIES_QUERY =
       "select classid , objid , refclassid , refobjid , deptype from pg_depend where deptype"
           .split(" ", -1);
+
+  private static final String[] DUMP_FUNCTION_QUERY =
+      "select proretset , prosrc , probin , provolatile ,".split(" ", -1);
+
+  /** Reverses TriggerNotifications, which a restore through a proxy applies again. */
+  private static final String PORTABLE_FUNCTION_BODY =
+      "pg_catalog.replace(prosrc, 'kiloshard.queue_notification(', 'pg_catalog.pg_notify(') AS prosrc";
 
   private SchemaExports() {}
 
@@ -56,6 +64,11 @@ public final class SchemaExports {
       splicer.replaceSpan(
           new Span(maximum.start(), maximum.end()),
           "kiloshard.pg_get_exported_maximum(seqrelid, seqmax) AS seqmax");
+      return splicer.renderSpan(new Span(0, sql.length()));
+    }
+    if (new TokenCursor(sql, tokens).isAt(DUMP_FUNCTION_QUERY)) {
+      Token body = tokens.get(Arrays.asList(DUMP_FUNCTION_QUERY).indexOf("prosrc"));
+      splicer.replaceSpan(new Span(body.start(), body.end()), PORTABLE_FUNCTION_BODY);
       return splicer.renderSpan(new Span(0, sql.length()));
     }
     var cursor = new TokenCursor(sql, tokens);

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
 
 /** A schema with every kind of placement, and with triggers, through dumps and bucket moves. */
 class SchemaExportTest {
@@ -293,6 +295,42 @@ class SchemaExportTest {
         Connection plain = postgres.openConnection()) {
       executeSql(plain, dump.replaceAll("(?m)^\\\\.*", ""), "RESET search_path");
       assertThat(queryRows(plain, CONTENT_QUERY)).isEqualTo(queryRows(connection, CONTENT_QUERY));
+    }
+  }
+
+  @Test
+  void dumpedTriggerNotifiesOnOnePostgresqlAndThroughAProxy() throws Exception {
+    executeSql(
+        connection,
+        """
+        CREATE SCHEMA news;
+        CREATE TABLE news.articles (title text);
+        CREATE FUNCTION news.announce() RETURNS trigger LANGUAGE plpgsql
+          AS $$ BEGIN NOTIFY news, 'first'; PERFORM pg_notify('news', NEW.title); RETURN NULL; END $$;
+        CREATE TRIGGER announce AFTER INSERT ON news.articles FOR EACH ROW EXECUTE FUNCTION news.announce()
+        """);
+    String dump;
+    try {
+      dump =
+          cluster.runPostgresProgram(
+              "pg_dump", "", "--schema=news", "--schema-only", "--no-owner", "--no-privileges");
+    } finally {
+      executeSql(connection, "DROP SCHEMA news CASCADE");
+    }
+    try (var postgres = TestPostgres.start();
+        Connection plain = postgres.openConnection();
+        Connection proxied = cluster.openConnection()) {
+      for (Connection target : List.of(plain, proxied)) {
+        executeSql(
+            target,
+            dump.replaceAll("(?m)^\\\\.*", ""),
+            "LISTEN news",
+            "INSERT INTO news.articles VALUES ('second')",
+            "DROP SCHEMA news CASCADE");
+        assertThat(target.unwrap(PGConnection.class).getNotifications())
+            .extracting(PGNotification::getParameter)
+            .containsExactly("first", "second");
+      }
     }
   }
 
