@@ -5,8 +5,11 @@ import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.View;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,8 +32,7 @@ final class NotifyingNames {
     if (relationNames.isEmpty()) {
       return false;
     }
-    List<String> names =
-        Lexer.tokenize(sql).stream().filter(Token::isIdentifier).map(Token::value).toList();
+    List<String> names = listIdentifiers(sql);
     return names.stream().anyMatch(routineNames::contains)
         || (names.stream().anyMatch(WRITE_WORDS::contains)
             && names.stream().anyMatch(relationNames::contains));
@@ -61,6 +63,34 @@ final class NotifyingNames {
     catalog.routines().stream()
         .filter(routine -> routine.writesTables() && routine.scope() != Routine.Scope.REFUSED)
         .forEach(routine -> routineNames.add(routine.name()));
+    addCallingViews(catalog);
+  }
+
+  /** A read of a view that calls a writing routine, also through other views, is such a call. */
+  private void addCallingViews(Catalog catalog) {
+    if (routineNames.isEmpty()) {
+      return;
+    }
+    var viewNamesByIdentifier = new HashMap<String, Set<String>>();
+    for (View view : catalog.views()) {
+      for (String identifier : listIdentifiers(view.query())) {
+        viewNamesByIdentifier
+            .computeIfAbsent(identifier, _ -> new HashSet<>())
+            .add(view.name().name());
+      }
+    }
+    var pendingNames = new ArrayDeque<>(routineNames);
+    while (!pendingNames.isEmpty()) {
+      for (String name : viewNamesByIdentifier.getOrDefault(pendingNames.remove(), Set.of())) {
+        if (routineNames.add(name)) {
+          pendingNames.add(name);
+        }
+      }
+    }
+  }
+
+  private static List<String> listIdentifiers(String sql) {
+    return Lexer.tokenize(sql).stream().filter(Token::isIdentifier).map(Token::value).toList();
   }
 
   /** Adds {@code table} and the tables whose writes can change its rows. */

@@ -140,6 +140,17 @@ class NotificationTest {
   }
 
   @Test
+  void triggersNotifyWhenAViewCallsAWritingFunction() throws SQLException {
+    executeSql(
+        sender,
+        "CREATE FUNCTION insert_home_note() RETURNS bigint LANGUAGE sql AS $$ INSERT INTO notify_test.notify_home (id, note) VALUES (100, 'viewed') RETURNING id $$",
+        "CREATE VIEW calling_view AS SELECT insert_home_note() AS id",
+        "CREATE VIEW outer_view AS SELECT id FROM calling_view",
+        "SELECT id FROM outer_view");
+    assertThat(readPayloads()).containsExactly("viewed");
+  }
+
+  @Test
   void triggersFollowTheOrderOfStatementsAndSavepoints() throws SQLException {
     executeSql(sender, "BEGIN", "INSERT INTO notify_deferred VALUES (200, 'deferred')");
     for (int index = 0; index < 20; index += 2) {
