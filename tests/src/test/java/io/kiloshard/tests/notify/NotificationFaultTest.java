@@ -58,7 +58,8 @@ class NotificationFaultTest {
     try (Connection sender = cluster.openConnection(0);
         Listener stalled = Listener.open(cluster, 1, "bulk");
         Listener reader = Listener.open(cluster, 1, "bulk")) {
-      executeSql(stalled.connection(), "BEGIN");
+      // The default timeout would disconnect the listener whatever its backlog.
+      executeSql(stalled.connection(), "SET idle_in_transaction_session_timeout = 0", "BEGIN");
       var script = new StringBuilder();
       for (int index = 0; index < 100; index++) {
         script.append("NOTIFY bulk, '%s%d';".formatted("x".repeat(7900), index));
