@@ -60,6 +60,10 @@ Eight writers on two proxies inserted two rows a transaction into a table with a
 | The only agent is paused for 6 s, and two commits end with `08007` | 2,998 | 1,802 | 0 | Disconnected |
 | `shard remove` of the relay's shard | 7,982 | 4,902 | 0 | Disconnected |
 
+A later test compared 143 scripts with PostgreSQL, and ran the same check with contended global unique keys, with cancel requests and disconnects during COMMIT, and during two changes of the shard key.
+No notification was lost or duplicated. It found two errors. A SELECT of a view that calls a writing function failed with `P0004`, so such views now count as calls.
+And a dump had the rewritten body, which fails in a plain PostgreSQL, so `pg_dump`'s query now gets the name `pg_notify` back.
+
 ## What remains
 
 - A relay does not know its predecessor's intents. The sender repeats its outcome at the new relay, so a loss needs a second fault.

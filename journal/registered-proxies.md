@@ -28,6 +28,6 @@ The first version listened to Curator's cache, and missed that collision in its 
 
 ## Limits
 
-- A proxy that crashes and never returns at its address leaves its temporary schemas, as one with an entry does.
+- A proxy that crashes and never returns at its address leaves its temporary schemas, as one with an entry does. At first SIGTERM did so too, because the event loops stopped before the drops; the proxy now waits for them.
 - Controllers call only configured proxies, so a cluster still needs some.
 - A registered proxy has no zone, so its standby reads prefer none.

@@ -2,6 +2,7 @@ package io.kiloshard.proxy;
 
 import io.kiloshard.core.clock.ClockSampler;
 import io.kiloshard.core.clock.ClockStatus;
+import io.kiloshard.core.concurrent.Environment;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.ReloadableServer;
@@ -67,6 +68,7 @@ public final class ProxyServer implements ReloadableServer {
   private final ProxyRegistry registry;
   private final ControlClient controlClient;
   private final NotificationHub notificationHub;
+  private final TemporarySchemaCleaner schemaCleaner;
   private final SqlListener listener;
   private final RpcServer rpcServer;
 
@@ -121,7 +123,7 @@ public final class ProxyServer implements ReloadableServer {
             : registry.registerProxy(node, () -> System.exit(1));
 
     RpcSecurity security = RpcSecurity.from(config);
-    var schemaCleaner = new TemporarySchemaCleaner(config, node.name());
+    schemaCleaner = new TemporarySchemaCleaner(config, node.name());
     controlClient = new ControlClient(security);
     notificationHub = new NotificationHub(view, controlClient);
     var slots =
@@ -188,7 +190,10 @@ public final class ProxyServer implements ReloadableServer {
   public void close() {
     metrics.setReadinessCheck(() -> false);
     try {
+      long startNanos = Environment.getNanos();
       listener.drainConnections(drainTimeout);
+      // A proxy without an entry may never start again, which would leave its temporary schemas.
+      schemaCleaner.awaitDrops(group, drainTimeout.minusNanos(Environment.getNanos() - startNanos));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -16,6 +16,7 @@ import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.transport.ShardClient;
 import io.kiloshard.sql.ddl.DdlParser;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,6 +62,19 @@ public final class TemporarySchemaCleaner {
 
   public void dropSchema(ShardClient client, String schema) {
     executor.execute(() -> dropWithRetry(new OwnerSession(config, client), schema));
+  }
+
+  /** Blocks until the ended sessions' schemas are dropped, for at most {@code timeout}. */
+  public void awaitDrops(Iterable<? extends Executor> eventLoops, Duration timeout) {
+    // A session that is ending on its event loop may not have queued its schemas yet.
+    CompletableFuture<Void> barrier = CompletableFuture.allOf();
+    for (Executor eventLoop : eventLoops) {
+      barrier = barrier.thenRunAsync(() -> {}, eventLoop);
+    }
+    barrier
+        .thenRunAsync(() -> {}, executor)
+        .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
   }
 
   private static void dropWithRetry(OwnerSession session, String schema) {

@@ -7,6 +7,7 @@ import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.metadata.MetadataStore;
@@ -42,7 +43,7 @@ class RegisteredProxyTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+    cluster = TestCluster.builder().withShards(2).withProxies(1).withSetting(Setting.PROXY_DRAIN_MILLIS, 60_000).start();
   }
 
   @AfterAll
@@ -108,6 +109,18 @@ class RegisteredProxyTest {
           return blockedDelete.isDone();
         });
     assertThat(blockedDelete.join()).isEqualTo("57014");
+  }
+
+  @Test
+  void dropsTemporaryTablesBeforeItStops() throws IOException, SQLException {
+    String countSql = "SELECT count(*) FROM kiloshard.tables WHERE table_name = 'scratch'";
+    executeSql(client, "CREATE TEMPORARY TABLE scratch (id int)");
+    Polling.waitUntil("the table is listed", () -> queryLong(operator, countSql) == 1);
+
+    Signals.sendSignal("TERM", List.of(process.pid()));
+
+    Polling.waitUntil("the proxy has exited", () -> !process.isAlive());
+    Polling.waitUntil("the table is dropped", () -> queryLong(operator, countSql) == 0);
   }
 
   @Test
