@@ -43,7 +43,12 @@ class RegisteredProxyTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().withShards(2).withProxies(1).withSetting(Setting.PROXY_DRAIN_MILLIS, 60_000).start();
+    cluster =
+        TestCluster.builder()
+            .withShards(2)
+            .withProxies(1)
+            .withSetting(Setting.PROXY_DRAIN_MILLIS, 60_000)
+            .start();
   }
 
   @AfterAll
