@@ -77,12 +77,14 @@ final class ReferenceLockPlanner {
 
   /** See {@link CheckReferenceCopiesNode}. */
   private static PlanNode addCopyCheck(Analysis analysis, PlanNode input) {
+    var targets = new HashSet<Table>();
     var readTables = new HashSet<Table>();
     var changedTables = new HashSet<Table>();
     for (Block write : analysis.writes()) {
       Table target = write.findWrittenTable();
       if (target != null && target.kind() == Table.Kind.REFERENCE && target.hasCascades()) {
         WriteReach reach = WriteReach.findEndPhase(analysis.catalog(), write);
+        targets.add(target);
         readTables.addAll(reach.findReferenceTriggerReads());
         changedTables.addAll(reach.findChangedReferenceTables());
       }
@@ -91,7 +93,13 @@ final class ReferenceLockPlanner {
             && changedTables.stream().noneMatch(InsertDefaults::computesDefaultInAction)
         ? input
         : new CheckReferenceCopiesNode(
-            sortTables(Stream.concat(readTables.stream(), changedTables.stream())),
+            // A concurrent write holds its target while its actions lock their tables, home copy
+            // first. Waiting for it with a lock on any of those would deadlock.
+            Stream.concat(
+                    sortTables(targets.stream()).stream(),
+                    sortTables(Stream.concat(readTables.stream(), changedTables.stream())).stream())
+                .distinct()
+                .toList(),
             sortTables(changedTables.stream()),
             input);
   }

@@ -3,6 +3,7 @@ package io.kiloshard.tests.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -10,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -284,6 +286,28 @@ class ReferenceLockTest {
 
     Sql.executeSql(holder, "UPDATE counted SET discount = NULL", "DELETE FROM counted_discounts");
     assertThat(countDistinctCopies("counted")).isOne();
+  }
+
+  /** Another write of the target needs the tables of its actions, and would deadlock. */
+  @Test
+  void repeatedWriteLocksNoOtherTableWhileItWaitsForItsTarget() throws Exception {
+    createPricedTables("queued", 3, "(SELECT count(*) FROM queued_discounts)");
+    Sql.executeSql(holder, "INSERT INTO queued_discounts SELECT generate_series(4, 40000)");
+    Sql.executeSql(other, "BEGIN", "LOCK queued_discounts IN ROW EXCLUSIVE MODE");
+    String lockQuery = "SELECT granted FROM pg_locks WHERE mode = 'ShareRowExclusiveLock'";
+
+    // The copies differ after the first attempt, so the second one takes table locks.
+    var deletion =
+        new FutureTask<>(() -> Sql.tryExecuteSql(holder, "DELETE FROM queued_discounts"));
+    Thread.startVirtualThread(deletion);
+    try {
+      Polling.waitUntil(
+          "the second attempt waits", () -> cluster.queryShards(lockQuery).contains(List.of("f")));
+      assertThat(cluster.queryShards(lockQuery)).doesNotContain(List.of("t"));
+    } finally {
+      Sql.executeSql(other, "ROLLBACK");
+    }
+    assertThat(deletion.get()).isEqualTo("0A000");
   }
 
   @ParameterizedTest
