@@ -26,3 +26,4 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 | Any test that crashes a shard or restores a copied disk | Product. `postmaster.pid` and the socket's lock file keep the lost server's PID, and PostgreSQL refuses to start while any process of its account has that PID. With 32,768 PIDs, a busy test host reuses each one about every 95 s. A reboot of a host with several shards is the likelier case in production | Found by reading, and not seen by chance. `SupervisorTest.startsAShardWhoseLockFilesHaveThePidOfAnotherServer` forces it, and fails without the fix | The launcher deletes a lock file whose PID has another working directory |
 | `OpenTransactionMoveTest` | It took any lock waiter for the blocked copy. The creation of the slot also waits for each open write transaction of the source, such as the cleanup of the previous move. The test then began its transaction early, the slot waited for that too, and the test waited for the move | Forced with an open transaction on the source: `25P03` after 60 s, and no failure with the fix | It waits for a lock waiter on the target |
 | `ReferenceLockTest.triggerOfAnActionReadsOneStateOnAllCopies` | Product. A repeated write locked the tables of its actions on the first shard first, while another write's action locks them on the home shard first. With the home bucket on another shard they deadlocked about once a second, and a statement's fifth deadlock is its error | One failure with the home bucket moved. After the fix, that placement had no deadlock. `repeatedWriteLocksNoOtherTableWhileItWaitsForItsTarget` fails without it | The repeated write locks its target first, which every other write of that table holds throughout. It therefore blocks the target's writers too. Writes of different targets can still deadlock |
+| `PagingTest.deepPageTransfersFarFewerRowsThanTheNaivePlan`, and the previous row | `DifferentialTest` left up to 13 buckets of its JVM's shared cluster on other shards, the home bucket after 12 to 15 moves. The number of its moves and the classes that follow it in that JVM vary. The page takes 1,496 rows with equal bucket counts, and its limit is 1,500 | All classes of the shared cluster ran with those buckets on random shards. The page then took 1,848 rows | `DifferentialTest` has its own cluster. The other classes move their buckets back |

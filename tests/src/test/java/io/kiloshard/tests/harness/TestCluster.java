@@ -52,7 +52,7 @@ public final class TestCluster implements AutoCloseable {
 
   /**
    * Returns this JVM's cluster with the builder's defaults. Its test classes run one after another.
-   * They use distinct table names, may move buckets, and inject no fault.
+   * They use distinct table names, move back each bucket that they move, and inject no fault.
    */
   public static synchronized TestCluster getShared() {
     if (sharedCluster == null) {

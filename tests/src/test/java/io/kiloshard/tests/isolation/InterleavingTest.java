@@ -26,7 +26,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,12 +42,6 @@ class InterleavingTest {
   private Connection holder;
   private Connection rival;
   private Connection other;
-
-  /** LOCK TABLE begins on the home shard, and other classes move its bucket. */
-  @BeforeAll
-  static void moveHomeBucketToFirstShard() {
-    TestCluster.getShared().runCommand("bucket", "move", "0", "--to", "shard-0");
-  }
 
   @BeforeEach
   void createTables() throws SQLException {

@@ -19,8 +19,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares the cluster's answers with those of one PostgreSQL that holds all rows. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DifferentialTest {
+  /** It is private, because the final owners of the buckets depend on the duration of the run. */
+  private final TestCluster cluster = TestCluster.builder().start();
 
-  private final TestCluster cluster = TestCluster.getShared();
   private final DifferentialFixture fixture;
 
   DifferentialTest() throws SQLException, IOException {
@@ -28,8 +29,10 @@ class DifferentialTest {
   }
 
   @AfterAll
-  void closeFixture() {
-    fixture.close();
+  void stopCluster() {
+    try (cluster) {
+      fixture.close();
+    }
   }
 
   static List<String> readStatements() throws IOException {
