@@ -20,6 +20,14 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 | `ChangeStreamTest.hidesTheDeletionOfAMovesCopiesUnderANewPrimaryKey` | It took any lock waiter for the cleanup, but the creation of the move's slot also waits for each open write transaction | Failed with such a transaction on the source, and passes with it now | It waits for a waiter on the locked table |
 | `SlowShardTest.writeDoesNotStartAfterItsStatementTimeout`, and any test that sends a request right after `pauseNode` | SIGSTOP goes to a JVM's main thread, and the other threads keep running until that one is scheduled | One failure, in which the write of a paused agent succeeded. On overloaded CPUs, a small JVM answered 49 of 400 requests after `kill` had returned, and none once its state was `T` | `pauseNode` waits for that state |
 
+Overload alone failed none of 40 classes. Both failures of `SlowShardTest` came when the runs also stopped a random JVM or PostgreSQL server for 80 to 500 ms every few seconds. These remain:
+
+- `SlowShardTest.copyIsNotRejected` failed once with `53000`. Its 160 healthy reads took so long that the agent's pause reached the RPC timeout, which is 2.3 to 3 s. In a full run, that pause lasts 1.0 s, of which 0.6 s are sleeps.
+  The product is right, and fewer reads would change a fault test's workload.
+- The live consumer of `StreamFaultTest` can miss the other faults while it has not noticed its proxy's crash. It then reads them afterwards, like the second consumer.
+
+Two suspicions were wrong. `OrderWriters` got no wrong answer from its retries across 14 crashes of a proxy, and `EmptyPartTest` met no remaining lock or late decision in 80 repetitions.
+
 ## Older cluster tests, timed tests and the harness
 
 | Test | Cause | Evidence | Fix |
