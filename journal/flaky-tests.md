@@ -11,6 +11,10 @@ Repeating a 23-minute run finds too few such tests. So its parts ran on oversubs
 |---|---|---|---|
 | `AsynchronousCommitTest` | It awaited a row's waiters in the order of their requests. A sweep every 250 ms sends waiters that cannot be probed on to PostgreSQL, once the head has waited for 50 ms. PostgreSQL grants an updated row in no fixed order | 13 of 40 rounds were out of order under load | Each waiter commits when it gets the lock. Of two waiters, the one that gets it first is the committer |
 | `RpcTest.readsNoRequestWhileItsRepliesQueue` | Product. A server whose replies queue reads no heartbeats, and counts a decrease of its pending bytes instead. Netty lowers that total only at the end of a buffer, so a client that needed 3 s for one 64 MB frame was disconnected | One failure under load; `CoalescingWriterTest` fails without the fix | The pending bytes exclude the written part of a buffer |
+| `DrainTest` | `Drain.cancel` only queues a task, and the event loop reads ready sockets first, so the next statement could still be refused. Proxies retry that, but the test's client does not | One failure under load. In a loop, 301 of 3,000 reads were refused, and none after the fix | It waits for that task |
+
+The property tests have fixed seeds, except `LedgerTest`, which passed 40,000 tries. With random seeds, the page simulations passed two to four runs each.
+Two tests fail for other seeds, without a fault of the product: `LexerTest` does not expect PostgreSQL's `22025` for an invalid Unicode escape, and one load in `PlacementPlannerTest` is less uneven than its precondition requires.
 
 ## Recent cluster tests
 

@@ -79,7 +79,7 @@ class DrainTest extends AgentFixture {
 
       assertThat(isIdle.get()).isTrue();
     } finally {
-      drain.cancel();
+      cancelDrain(drain);
       runtime.putService(LockWaiters.class, detector);
     }
   }
@@ -100,13 +100,19 @@ class DrainTest extends AgentFixture {
     try {
       assertThat(drain.waitUntilIdle()).isTrue();
     } finally {
-      drain.cancel();
+      cancelDrain(drain);
     }
 
     List<String> outcomes = replies.stream().map(TestProxy::awaitText).toList();
     assertThat(outcomes).containsOnly("INSERT 0 1", "UNAVAILABLE");
     assertThat(proxy.runRead("SELECT count(*) FROM items"))
         .isEqualTo(Integer.toString(Collections.frequency(outcomes, "INSERT 0 1")));
+  }
+
+  /** The event loop reads ready sockets before it runs the cancellation's task. */
+  private void cancelDrain(Drain drain) {
+    drain.cancel();
+    agent.getRuntime().callOnLoop(() -> true);
   }
 
   private int countRequests() {
@@ -169,7 +175,7 @@ class DrainTest extends AgentFixture {
         isStopped = true;
       }
     } finally {
-      drain.cancel();
+      cancelDrain(drain);
     }
   }
 }
