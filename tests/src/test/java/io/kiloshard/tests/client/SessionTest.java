@@ -31,6 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +55,14 @@ class SessionTest {
           connection,
           "CREATE TABLE visits (buyer_id bigint PRIMARY KEY, created_at timestamptz, note text) WITH (shard_key = 'buyer_id')",
           "INSERT INTO visits VALUES (1, '2026-01-10 00:00Z', ''), (2, '2026-01-09 00:00Z', '')");
+    }
+  }
+
+  /** A later class's deferred trigger is refused if its table's name is also in this schema. */
+  @AfterAll
+  static void dropTable() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      executeSql(connection, "DROP TABLE visits");
     }
   }
 
