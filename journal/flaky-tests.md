@@ -40,3 +40,5 @@ Two suspicions were wrong. `OrderWriters` got no wrong answer from its retries a
 | `OpenTransactionMoveTest` | It took any lock waiter for the blocked copy. The creation of the slot also waits for each open write transaction of the source, such as the cleanup of the previous move. The test then began its transaction early, the slot waited for that too, and the test waited for the move | Forced with an open transaction on the source: `25P03` after 60 s, and no failure with the fix | It waits for a lock waiter on the target |
 | `ReferenceLockTest.triggerOfAnActionReadsOneStateOnAllCopies` | Product. A repeated write locked the tables of its actions on the first shard first, while another write's action locks them on the home shard first. With the home bucket on another shard they deadlocked about once a second, and a statement's fifth deadlock is its error | One failure with the home bucket moved. After the fix, that placement had no deadlock. `repeatedWriteLocksNoOtherTableWhileItWaitsForItsTarget` fails without it | The repeated write locks its target first, which every other write of that table holds throughout. It therefore blocks the target's writers too. Writes of different targets can still deadlock |
 | `PagingTest.deepPageTransfersFarFewerRowsThanTheNaivePlan`, and the previous row | `DifferentialTest` left up to 13 buckets of its JVM's shared cluster on other shards, the home bucket after 12 to 15 moves. The number of its moves and the classes that follow it in that JVM vary. The page takes 1,496 rows with equal bucket counts, and its limit is 1,500 | All classes of the shared cluster ran with those buckets on random shards. The page then took 1,848 rows | `DifferentialTest` has its own cluster. The other classes move their buckets back |
+| `OpenDifferencesTest` | `SessionTest` left `public.visits`, which made the table name in a later class's deferred trigger ambiguous | All classes of the shared cluster ran in one JVM, in alphabetical and in reverse order | `SessionTest` drops it |
+| Six cases of `WriteStepIsolationTest` after `ExternalClientTest` | Product. The exported copy of a held cut is taken at timestamp 1, so it seemed older than every placement change of the epoch. After a change of a table that was later altered or dropped, each statement that reads after a write or lock got `40001` at its first conflict | The same run, and a bisection to pgbench's `SET (shard_key)`. The wrong guesses were the moved home bucket and a restarted runtime | A cut has at least the commits up to the shard's timestamp at its reservation. `readAfterLockIgnoresAnEarlierPlacementChange` checks it |

@@ -32,6 +32,9 @@ public final class Cut {
   /** The lowest commit timestamp that the cut may exclude. */
   long minTimestamp = Long.MAX_VALUE;
 
+  /** The shard's last timestamp when the hold began, or 0. */
+  long reservedTimestamp;
+
   CompletableFuture<Void> earlierLocalCommits = CompletableFuture.allOf();
   @Nullable SnapshotLease lease;
   @Nullable String snapshotName;
@@ -64,9 +67,12 @@ public final class Cut {
     isTaken = true;
   }
 
-  /** Returns the timestamp up to which the cut has all commits. */
+  /**
+   * Returns the timestamp up to which the cut has all commits that had ended before its creation.
+   * The exported copy of a held cut is taken at the lowest timestamp, and still has those.
+   */
   public long getMaxTimestamp() {
-    return minTimestamp - 1;
+    return Math.max(minTimestamp - 1, reservedTimestamp);
   }
 
   /** Completes when {@link #getSnapshotName} can be imported, or with false. */

@@ -94,6 +94,7 @@ public final class Cuts {
 
   void startHold(Cut cut, long minTimestamp) {
     cut.minTimestamp = minTimestamp;
+    cut.reservedTimestamp = minTimestamp - 1;
     holdingCuts.add(cut);
     cut.holdEnd.thenRun(
         () -> {

@@ -126,6 +126,21 @@ class WriteStepIsolationTest {
     }
   }
 
+  /** Once that table is dropped, its change refuses older snapshots of all tables. */
+  @Test
+  void readAfterLockIgnoresAnEarlierPlacementChange() throws Exception {
+    try (Connection connection = bank.openConnection(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE resharded (id int)",
+          "ALTER TABLE resharded SET (shard_key = 'id')",
+          "DROP TABLE resharded");
+    }
+    writeAfterLockOfSameTableSeesBothInsertsOrNone(
+        "SELECT id FROM entries WHERE is_debit FOR UPDATE",
+        "SELECT id FROM entries WHERE NOT is_debit LIMIT 9 FOR UPDATE");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SELECT", "BEGIN; SELECT pg_advisory_xact_lock(7)"})
   void readsAroundWriteOfBusyRowFinish(String preamble) throws Exception {
