@@ -22,6 +22,7 @@ The 16 agents were still compiling, so the rates are low. No answer was wrong.
 | Requests that wait for a backend on that machine | Not counted | 660, 737, 725 |
 
 The new medians are 9% and 14% lower, and the ranges overlap. **With the slow machine, the new code's p99 is about twice as high.** Neither cause was found. One host does not show the collapse.
+The `53300` are probably those of the [limit on a slow shard's statements](slow-shard-share.md), which 32eb72d9 lacks: with the same fault on 4 shards at commit 7f32119b, every sampled error had its message.
 
 ## Where the full-size run's time went
 
@@ -91,6 +92,15 @@ Commit 18e91ecd delays every RPC reply, and switches the pins inside one running
 | Its pages' shard queries | 10 | 981, 969, 862 | 983, 939, 929 |
 
 All classes were slow in the bold run, probably because of the host. No answer was wrong. An earlier series had wrong answers with and without pins, because it ran on tables to which the first experiment had added orders.
+
+### An independent check
+
+| Check | Result |
+|---|---|
+| 4 agents with standbys, and a table with two global indexes. Checkouts had savepoints, escrow, rollbacks, pauses of up to 3 s, and 1 or 12 merchants. Each page was compared with earlier and later reads of both parts, through SIGSTOP, killed nodes, switchovers, moves, an added shard and REINDEX | None of 289,367 pages was wrong, beside 16,380 commits. The last 41,485 had the shared cache for the same merchants' listings |
+| The agents' heaps after each of those three runs | No subscriber had a lag left. A few transactions with pins remained; in the one heap dump they belonged to a closed runtime, which `CommitWitness` references |
+| `marketplace` on newly loaded tables with 4 agents, under `slow-200`, `slow-600`, `quarter-speed` and `tenth-speed` | No wrong answer |
+| The checkout property with about 12,000 other seeds | One page was older than an earlier one. A listing had shown an applied row before another caching agent had the lag of its local commit |
 
 ## What stands in the way
 
