@@ -42,3 +42,11 @@ Two suspicions were wrong. `OrderWriters` got no wrong answer from its retries a
 | `PagingTest.deepPageTransfersFarFewerRowsThanTheNaivePlan`, and the previous row | `DifferentialTest` left up to 13 buckets of its JVM's shared cluster on other shards, the home bucket after 12 to 15 moves. The number of its moves and the classes that follow it in that JVM vary. The page takes 1,496 rows with equal bucket counts, and its limit is 1,500 | All classes of the shared cluster ran with those buckets on random shards. The page then took 1,848 rows | `DifferentialTest` has its own cluster. The other classes move their buckets back |
 | `OpenDifferencesTest` | `SessionTest` left `public.visits`, which made the table name in a later class's deferred trigger ambiguous | All classes of the shared cluster ran in one JVM, in alphabetical and in reverse order | `SessionTest` drops it |
 | Six cases of `WriteStepIsolationTest` after `ExternalClientTest` | Product. The exported copy of a held cut is taken at timestamp 1, so it seemed older than every placement change of the epoch. After a change of a table that was later altered or dropped, each statement that reads after a write or lock got `40001` at its first conflict | The same run, and a bisection to pgbench's `SET (shard_key)`. The wrong guesses were the moved home bucket and a restarted runtime | A cut has at least the commits up to the shard's timestamp at its reservation. `readAfterLockIgnoresAnEarlierPlacementChange` checks it |
+
+A shuffled class order on several JVMs found none of the four failures that depend on earlier classes. One JVM with all classes of the shared cluster, in two opposite orders, covers every pair.
+Random pauses of up to 300 ms in proxies, agents and the ID server failed nothing in 42 classes.
+
+Two failures have no fix:
+
+- `AdoptionTest` got one `40001` during `restart`, at about six times the usual load. The statement failed 3.0 s after the new agent had started, which is the heartbeat timeout, and that agent needed 10 s instead of 1.4 s to serve.
+- `CrossShardQueryTest.correlatedSubqueryReadsOnlyTheFirstRowsOfEachKey` once counted 22 rows instead of 18, with moved buckets and under load. That equals one more reply of one shard, and the count includes rejected attempts. 462 further executions, with DDL and pauses, all counted 18, so the cause is unknown.
