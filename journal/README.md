@@ -45,7 +45,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [flaky-tests](flaky-tests.md) | Tests that failed by chance, and their causes |
 | [cluster-activity](cluster-activity.md) | A shard evaluates the statistics views over one gathered document, and returns signals as notices |
 | [history-checker](history-checker.md) | `bench verify`, what it found, and what it misses |
-| [independent-check](independent-check.md) | A separate checker found two defects of global unique keys |
+| [independent-check](independent-check.md) | Separate checkers found defects of global unique keys, exchanges, placement changes and user reloads |
 | [upstream-review](upstream-review.md) | Wrong assumptions found by reading PostgreSQL's and ZooKeeper's sources |
 
 ## SQL

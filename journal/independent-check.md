@@ -134,3 +134,70 @@ Two observations break no promise:
 
 Not covered: time bounds, overload limits, separate machines, partitions, clock steps, full disks, TLS, restores, cancel requests other than by
 `statement_timeout`, and TRUNCATE beside early claims. The number of swept tombstones, and whether a move continued or restarted after DDL, were not recorded.
+
+## Fourth check
+
+A fourth model reviewer that wrote none of the code checked P1 to P10. **It found no lost write and no wrong answer to a statement.** It found
+three defects, which are fixed, and three limits, which are now known issues.
+
+### Method
+
+`bench verify` gained `--change-stream`. The second program was a Python checker with ten kinds of table, which is not in the repository. Half of its clients read from
+standbys. Beside it ran a PostgreSQL 18 subscription of all 38 tables, an exchange query, pages from a global index of a partitioned table, and DDL.
+
+| Promise | Check |
+|---|---|
+| P1 to P7 | Both programs' rules, as in [guarantees](../docs/guarantees.md#promises) and above |
+| P5, P7 with exchanges | A transaction increments one row in each of two tables. Their join over 30,000 rows has equal values in every pair, and a sum of at least the acknowledged increments. The same holds for a restored point, and, without the sum, for the subscriber |
+| P8 | Only that the answers stay right beside a slow machine |
+| P9 | Each acknowledged write is in exactly one stream transaction, whole and in real-time order, and no failed write is in any. Balances and counters are consistent after each transaction. A resumed session repeats transactions identically and skips none. The applied changes, and the subscriber's tables, equal the final rows |
+| P10 | All of these while tables change their placement. The 2 s bound was not checked |
+
+The stream's comparison uses the existing workloads' tables instead of a workload of its own, so it also covers COPY, savepoints, deadlock victims and placement changes.
+The first version used the `replication` module's decoder. It now has its own, because `bench` must stay a plain client.
+
+### Runs
+
+All ran on one host whose load average was mostly over 100 on 32 cores. Faults exclude moves and other commands. "All faults" is the default of `bin/verify`.
+
+| Build | Run | Operations | Faults | Result |
+|---|---|--:|--:|---|
+| `511a5782` | `verify`, standbys, all faults | 466,632 | 40 | No violation |
+| Before `26516728` | With the stream: kills, pauses, 5 resizes, 21 switchovers, 10 placement changes | 629,924 | 77 | No violation in 48,771 stream transactions |
+| `26516728` | With the stream, standbys, all faults | 611,177 | 84 | No violation in 44,721 |
+| `26516728` | With the stream, no standbys | 170,923 | 26 | **Reversed order without a clock** |
+| `f28f7ab9` | The same, with more faults of ID servers | 166,135 | 27 | **`0A000` for a placement change** |
+| `0df0af64` | The same, after that fix | 1,196,450 | 92 | No violation in 86,399 |
+| `7fb60f3c` | With the stream, standbys, all faults | 339,731 | 66 | No violation in 24,775 |
+| `9e230a11` | The same on PostgreSQL 18 | 440,461 | 32 | No violation in 34,922 |
+| `511a5782` | Python, a whole zone stopped for 30 s, with moves | 36,465 | 4 zones | No violation. The checker's 2 s bound for moves fired, since it did not know of those faults |
+| `26516728` | Python, `upgrade-postgresql` from 15 to 18, 16 placement changes | 54,619 | 22 | **An exchange query never ended.** SERIALIZABLE got its documented `0A000` once a lookup needed two shards |
+| `c9ab909c` | Python, placement changes, backup, 7 resizes, 19 switchovers | 40,457 | 42 | **The slot was lost**, and the same `0A000`. The restored point passed |
+| `f28f7ab9` | Python, four exchange clients, faults of shards and agents | 6,127 | 55 | No violation in 341 exchanges |
+| `7fb60f3c` | Python, placement changes, backup, exchanges | 9,157 | 27 | No violation |
+| `7fb60f3c` | Python, zones | 4,355 | 3 zones | No violation |
+
+Without a zone, all shards accepted writes again after 6 to 15 s.
+
+### Findings
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| An exchange query never ended, and ignored a cancel request | The agent's heap had one fetch, created 50 ms after its primary was killed. A task fetches its batches without the checks of the proxy's connection, so that one arrived after the close hook had answered all requests | Fixed; `ClosedExecutorTest` |
+| A user that was removed, and added again as `read_only`, could write | Nodes keep a user's access level until they restart, and did so across the removal | Fixed: it cannot log in until the restart; `ConfigWatcherTest` |
+| `0A000` for a valid placement change | It named the current placement while another change ran, so it counted as moving no rows before its wait | Fixed: it is planned again after the wait; `PlacementChangeTest` |
+| The stream had 11 commits before ones that were acknowledged earlier on another shard | Two of three ID servers were away, so the shards counted their timestamps for about 0.5 s | Known issue. The checker now omits the real-time order within 2 s of two writes that do not overlap and whose timestamps are under 1 µs apart. It would therefore miss a shard that ignores an available clock |
+| A switchover 9 s after a new shard's standby became promotable lost the cluster's slot, with an error and no gap | The agent checks its standbys every 10 s, and the first check precedes that state | Known issue; `StreamFailoverTest`. Faster checks would only shorten the period. A fix must keep the standby from being promoted, or give it the slot when it is created |
+| One generated statement reached the 120 s timeout of the long `DifferentialTest` | A correlated subquery joins a WITH query of 1,300 rows to a sharded table. Alone it took 1.7 to 3.5 s, and 0.2 to 0.4 s on an unsharded table | Known issue. The guess was that each outer row converts the WITH query's arrays again. Materializing them took 8 to 19 s instead of 16 to 25 s on other data, so that is not the main cause, and the change was not kept |
+
+The other long tests passed on `511a5782`. The 100,000 statements had no difference with that discarded change. Nor had they on `7fb60f3c`, without it and through 940 moves, so the timeout depends on the run.
+
+### Operations, from the manual
+
+- **Users.** Adding, rotating and removing worked, also with an invalid file, CRLF and a byte-order mark. A removal ended an open transaction and a replication connection.
+- **Extensions.** `earthdistance` and `bloom` reached old and new shards. Five other names were refused with their reasons. The manual did not say that a trusted one is refused.
+- **`upgrade-postgresql`.** From 15 to 17, it resumed after two kills of the command, each followed by `down` and `up`. Sequences, grants, extensions and a global unique key were intact. A point from the middle
+  restored only with both versions in `KILOSHARD_POSTGRES_BIN`, which the manual now says there.
+
+Not covered: time bounds, including P8's and P10's; separate machines; TLS; Debezium; publications by bucket range; TRUNCATE and added columns in the stream; the end of the retention;
+LISTEN and NOTIFY; clock faults together with standby reads or exchanges; an upgrade on many hosts; and more than about 5,000 operations a second.
