@@ -131,3 +131,88 @@ Since the second, pages wait instead of querying all shards, and moves get a sha
 2. how the released 32eb72d9 does on the same VMs, which no run has measured;
 3. with 1 billion orders: the ceiling, twice that load, a long open loop, and a growth;
 4. a lost machine, and a verdict of `bench verify` under faults.
+
+**Each figure is one run**, on the same 116 VMs, in the order of the columns. No answer was wrong, and every audit passed. Commit 32eb72d9 was measured with the new generator.
+
+| Closed loop, 7,200 connections, seconds 40 to 80 | 15f9c8f1 | 32eb72d9 | **c9becdf5** | c9becdf5, 14,400 connections, seconds 5 to 25 | c9becdf5, open loop with aggregates |
+|---|---|---|---|---|---|
+| Orders | 100 million | 100 million | 1 billion | 1 billion | 1 billion |
+| Operations a second | 31,000 | 213,000; 255,000 in the last 10 s | **222,000** | 272,000 | 150,000 |
+| Work, million operations | 0.9 | 7.2 | 6.3 | 3.1 | 35.8 |
+| Time, s | 40 | 40 | 40 | 20 | 240 |
+| Limit, s | 0.5 | 3.6 | 3.1 | 1.6 | 18 |
+| Half, 90% and the last generator had finished, s | 32, 36, 40 | 35, 36, 40 | 28, 34, 40 | 12, 15, 20 | 239, 240, 240 |
+| Typical request, ms | 3.4 | 6.7 | 7.4; the echo takes 3.9 | 12 | 5.4 |
+| Slowest 1% of a second, ms | 464; pages 34,000 | 355 | 467; the echo's take 61 | 675 | 274 |
+| Database hosts, % of CPU time: computing, sending, on disk, taken by other tenants, waiting | 15, 16, 1, 3, 64 | 27, 25, 2, 3, 43 | 33, 28, 2, 6, 31 | 35, 30, 2, 7, 27 | 28, 25, 2, 7, 39 |
+| Proxy hosts, in the same order | 13, 11, 0, 3, 73 | 22, 19, 0, 5, 55 | 27, 20, 0, 9, 43 | 32, 22, 0, 11, 35 | 18, 18, 0, 9, 56 |
+| Requests in agents that wait for a batch, the page cache, PostgreSQL, a cut | 28; 2,780; 67; 0 | Not counted | 2,064; 824; 900; 0 | 4,553; 1,486; 1,596; 0 | 813; 468; 361; 0 |
+| CPU µs per operation, and the tunnel's part | 4,369; 1,839 | 1,017; 392 | 1,189; 422 | 1,044; 366 | 1,457; 555 |
+| The slowest database VM lost, % | 52 | 48 | 60 | 56 | 60 |
+| Why the last were last | Waiting for one agent's leases | Slower machines | Slower machines: the two generators with the highest p99 lost 44 and 27% | Probably the same | |
+| Errors in the whole run, % | 0.3 | 0.003, all in the first 10 s | 0.5 | 0.4 | 0.2 |
+
+**The new code's ceiling is no higher than the release's.** It had ten times the data, and slower VMs at that time, so the pair does not show a loss either. It rejects the slow shards' excess with `53300`, which the release queues.
+It used 17% more CPU time for each operation. Neither warm-up had the ahead-of-time caches.
+
+### A livelock of the busiest listing's agent
+
+The first column is the collapse again, and the counters of failed attempts now located it. All 3,000 `no_lease` failures a second came from one agent, whose VM was healthy. It counted 64 lapses a second, one for each publisher, for 50 s.
+With five merchants it did the same at 2,700 ops/s, when almost nothing was written.
+
+Pages reach the cache's event loop as tasks, and leases arrive on sockets. Netty 4.2 runs tasks for up to 1 s before it reads its sockets again, and a lease lasts 0.5 s. Once the waiting pages kept the task queue from emptying, every lease arrived expired.
+Each waiting page visited all 64 shards at each retry, which sustained the queue. The longer waits and the further attempts that were meant to end the collapse made it worse. That explanation comes from the period of 1 s and the code; no profile was taken.
+
+Commit c9becdf5 reads the sockets after 2 ms of tasks, stops a page's check at its first missing lease, and retries eight pages in a task. The three were not measured apart. That agent then counted under 2 lapses a second.
+The earlier guess, that slow VMs sustain the collapse through the pages' fallbacks, explained only `marketplace`. No run on one host has shown this livelock, because its cost grows with the number of shards.
+
+| 10 million orders | 2b05e554, on other VMs | 15f9c8f1 | c9becdf5, on 72 warm shards |
+|---|--:|--:|--:|
+| Five merchants, ops/s | 40,000 | 30,000, falling to 2,700 | 162,000, without an error |
+| Their pages' p99, s | 44 | 31 | 4.5 |
+| `marketplace`, ops/s | 9,400, falling to 1,500 | 30,300 | 29,800 |
+| Its `place_order` p99, s | 29 | 23 | 16 |
+| Its errors, % | | 0.7 | 1.3 |
+
+Commit 32eb72d9 gave no figure for `marketplace`: its indexes were unfinished after 220 s, against 19 s, and the run was stopped.
+In the last column, the hottest product's VM lost 50 to 60% of its CPU time, and up to 1,800 transactions waited for its rows. **After the load had ended, that shard ran only 23 statements a second**, and the generators closed 1,462 connections that still waited after 30 s.
+Why the queue drained so slowly is not known. A run with `--escrow` did not fit into the budget.
+
+### Load, overload and growth
+
+| With 1 billion orders | Result |
+|---|---|
+| Load | Half, 90% and the last of the generators had finished after 357, 363 and 366 s, which is 2.7 million rows a second. The limit is 24 s. Indexes and VACUUM took 84 s |
+| 480,000 ops/s offered for 20 s | 218,000 were served, 251,000 in the second half, and 0.2% of them rejected. The rest waited in the generators. The next run began normally |
+| Add 8 shards at 120,000 ops/s, with three schema changes | 95 of 119 buckets had moved after 295 s, when the run was stopped. 115 million rows were copied, or 49,000 a second for each target; the limit is 300,000 |
+| Its errors | 21,503, all `53300`. All but 135 came in the first 120 s, and 973 before the growth began |
+| Its latency | The p99 was 239 ms before, up to 877 ms in the first 100 s, and 116 to 264 ms afterwards. The slowest write took 12 s. The schema changes took 5 to 8 s each |
+| Its cutovers | 54 held writes for a median of 155 ms, and at most 1.2 s. No read took a cut |
+
+The new share for moves from overloaded sources hardly applied: one slow VM's copies ran at 0.17 to 0.62 streams, and took 174 to 234 s against a median of 65 s.
+
+### Faults
+
+With standbys, TLS and 10 million orders. The cold closed loop had reached 96,000 ops/s after 30 s, and 49,000 were offered: one generator missed its start. The p99 of a second was 50 to 120 ms.
+
+| Event | Write pause of its shard, s | Of the shard whose standby it has, s | All clients |
+|---|--:|--:|---|
+| A machine is lost | 1.65 | 1.3, and then 0.8 | A p99 of 1.2 to 1.5 s for 2 s; 178 errors |
+| A slow machine causes a switchover, which was not planned | Not probed | Not probed | **The rate fell to 5% for a second**, with a p99 of up to 4 s for 3 s; 1 error |
+| A machine pauses for 5 s | 2.9 | 1.2 | A p99 of up to 2.7 s for 3 s; 192 errors |
+
+**The cluster recovered from each within 4 s**, against 40 s before. Pages wait for the missing shard's lease, and so fill the generators' connections, which delays requests for healthy shards too.
+**`bench verify` again gave no verdict under faults.** It found no violation in 9,700 operations, but the script told it to stop when its host's generator missed the start, which was before the first fault. It now runs to the phase's end.
+
+Not run: a partition, a delay, 10 minutes at one rate, and repetitions.
+
+### What stands in the way
+
+| Target | Measurement |
+|---|---|
+| 1 million ops/s | At 1,044 µs an operation, 512 busy cores give 490,000 ops/s. The tunnel alone takes 366 µs for four packets, more than the limit's 251. Without it, 678 µs would allow 755,000 |
+| 420,000 ops/s without an error | The slowest VM serves 2,800 statements a second, with 1.6 cores of which the tunnel takes 0.6. That rate needs 6,500 on the busiest shard |
+| A p99 of 25 ms plus the echo's | The slowest VM's echo has a p99 of 181 ms, and it holds a third of all requests in agents |
+| Growth without an error | The same VMs reject statements at that rate without a growth |
+| Writes resume in 1.5 s | 1.65 s, of which 0.75 s are the failover timeout |
+| `marketplace` at 60,000 ops/s | [The hottest row's lock](marketplace.md#the-roofline) allows 33,000 to 49,000 |

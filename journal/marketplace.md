@@ -107,4 +107,4 @@ All classes were slow in the bold run, probably because of the host. No answer w
 - **Two round trips remain**, and three for a merchant with a listing. The 80 busiest merchants get a third of the orders, so the mean is about 2.3, or 33,000 to 49,000 ops/s on those VMs (calculated). Only [escrow](escrow.md) removes this limit.
 - The slowest machine's CPU time and backends limit a closed loop before that.
 - One slow entry shard still prolongs the lags of all shards. Ending each lag at its own store was not built.
-- The pins have not run at full size, nor in a closed loop on an idle host.
+- [At full size](full-size-with-timestamps.md#the-third-run), it ran 30,000 ops/s with the pins and the changes to pages. The pins were not measured apart there.

@@ -83,7 +83,8 @@ Their lower rate was checked in a second series with `--healthy-seconds 20`, bes
 | With the faults | 9,963; 10,719; 9,614 | 16,033; **9,405**; 13,213 |
 | Pages' p99, ms | 945; 297; 2,314 | 280; **1,679**; 606 |
 
-The two series disagree about five merchants, so neither a gain nor a loss is shown. Nothing has run at full size.
+The two series disagree about five merchants, so neither a gain nor a loss is shown.
+[At full size](full-size-with-timestamps.md#the-third-run), these changes ended the collapse of `marketplace`, and exposed a livelock of the cache's event loop.
 
 ## What remains
 
