@@ -83,3 +83,7 @@ A review of the recorder's assumptions found four, each of which now has a test.
 | A DELETE has the routing ID | A primary key with the shard key, beside a unique identity column. A publication by buckets missed the DELETE | The key column is the one in the primary key | |
 | The logged definitions fit the replica identity | `ADD PRIMARY KEY` deletes a move's copies under the new identity, before it logs them. The stream deleted rows that existed | A DELETE without the key column is a copy's | |
 | Each shard has all of a transaction's reference rows | A leaving shard had only those before the change of members | A removal locks the reference tables, as a join does | Switching to another shard's copy in the merger: a statement's rows have no common order, and the log has no statement boundaries |
+
+## The stock clients under faults
+
+`StockClientFaultTest`, which is tagged `long`, runs a subscription, Debezium and `pg_recvlogical` at once, through a failover, a killed proxy and `shard add`. In its first run, each received every version of every row.

@@ -3,22 +3,15 @@ package io.kiloshard.tests.stream;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryRows;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.debezium.engine.ChangeEvent;
-import io.debezium.engine.DebeziumEngine;
-import io.debezium.engine.format.Json;
-import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.tests.harness.TestCluster;
-import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -80,51 +73,10 @@ class DebeziumTest {
   }
 
   private AutoCloseable startEngine(TestCluster cluster, int proxyIndex) {
-    URI url = URI.create(cluster.getUrls().get(proxyIndex));
-    var properties = new Properties();
-    properties.putAll(
-        Map.of(
-            "name",
-            "ledger",
-            "connector.class",
-            "io.debezium.connector.postgresql.PostgresConnector",
-            "plugin.name",
-            "pgoutput",
-            "topic.prefix",
-            "shop",
-            "database.hostname",
-            url.getHost(),
-            "database.port",
-            Integer.toString(url.getPort()),
-            "database.user",
-            cluster.getUser().name(),
-            "database.password",
-            cluster.getUser().password(),
-            "database.dbname",
-            ClusterConfig.DATABASE_NAME,
-            "offset.storage.file.filename",
-            directory.resolve("offsets").toString()));
-    properties.setProperty("converter.schemas.enable", "false");
-    properties.setProperty("offset.flush.interval.ms", "0");
-    DebeziumEngine<ChangeEvent<String, String>> engine =
-        DebeziumEngine.create(Json.class)
-            .using(properties)
-            .using(
-                (isSuccess, message, error) ->
-                    problems.addAll(isSuccess ? List.of() : List.of(message + error)))
-            .notifying(event -> applyEvent(event.value()))
-            .build();
-    Thread thread = Thread.ofPlatform().start(engine);
-    return () -> {
-      if (thread.isAlive()) {
-        engine.close();
-      }
-      thread.join();
-    };
+    return DebeziumEngines.startEngine(cluster, proxyIndex, directory, problems, this::applyEvent);
   }
 
-  private void applyEvent(String json) {
-    JsonNode event = io.kiloshard.core.json.Json.decode(json.getBytes(UTF_8), JsonNode.class);
+  private void applyEvent(JsonNode event) {
     if (event.at("/source/table").asText().equals("tickets")) {
       ticketEvents.add(event);
       return;

@@ -98,13 +98,13 @@ class StreamFailoverTest {
     }
   }
 
-  private static void waitForPrimary(TestCluster cluster, String nodeName) {
+  static void waitForPrimary(TestCluster cluster, String nodeName) {
     waitUntil(
         nodeName + " is the primary",
         () -> cluster.getStatus().at("/shards/0/primary").asText().equals(nodeName));
   }
 
-  private static void waitForStandby(TestCluster cluster, String nodeName, String primaryName) {
+  static void waitForStandby(TestCluster cluster, String nodeName, String primaryName) {
     waitUntil(
         nodeName + " is promotable, and has a slot at or before the checkpoint",
         () ->
