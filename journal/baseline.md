@@ -136,3 +136,28 @@ The p99 of `small-pool` is lower in every run. Two median p99s rose, and their c
 
 - The standard mix, from 51 to 59 ms. 8a2ded4e had 52 to 59 ms in the series above.
 - `checkout`, from 800 to 2,096 ms. 8a2ded4e had 304 to 4,260 ms, so three runs cannot establish a regression.
+
+## 7fb60f3c against 32eb72d9
+
+The two commits alternated three times, with the command and the host of [performance](../docs/performance.md#method). To save time, PostgreSQL ran only after 7fb60f3c.
+Operations per second; no run reported an error or a wrong answer.
+
+| Workload | 32eb72d9 | 7fb60f3c | Ratio of medians | PostgreSQL |
+|---|---|---|--:|---|
+| Standard | 55,404; 70,494; 63,120 | 71,680; 75,173; 69,475 | 1.14 | 91,790; 85,831; 93,468 |
+| `small-pool` | 28,245; 32,305; 28,628 | 32,432; 35,110; 32,312 | 1.13 | 92,447; 91,818; 96,092 |
+| `checkout` | 14,323; 15,807; 15,408 | 24,332; 23,881; 21,155 | 1.55 | 65,243; 60,644; 68,228 |
+| `hot-stock` | 13,792; 14,384; 13,424 | 13,830; 12,406; 15,022 | 1.00 | 57,939; 58,750; 61,731 |
+
+The virtual CPUs waited 8 s for the physical host in the first run of 32eb72d9, against under 1 s in each other run.
+**Only `checkout` gained clearly.** The standard mix's ranges overlap, and 32eb72d9 had a median of 68,217 in [an earlier series](#060458c3-against-32eb72d9). The ranges of `small-pool` are 7 ops/s apart.
+
+| 32eb72d9 → 7fb60f3c | Ratio to PostgreSQL | p99 of the slowest class in each run, ms | Shards, median CPU µs | Agent | Proxies |
+|---|---|---|---|---|---|
+| Standard | 0.69 → 0.78 | 142; 47; 70 → 56; 49; 53 | 82 → 81 | 56 → 40 | 46 → 41 |
+| `small-pool` | 0.31 → 0.35 | 20; 19; 20 → 17; 16; 16 | 206 → 203 | 125 → 90 | 65 → 59 |
+| `checkout` | 0.24 → 0.37 | 5,374; 6,378; 4,272 → 392; 1,206; 2,443 | 554 → 339 | 206 → 122 | 112 → 87 |
+| `hot-stock` | 0.23 → 0.24 | 24; 23; 24 → 22; 30; 20 | 386 → 401 | 240 → 228 | 136 → 137 |
+
+The second run of `hot-stock` was worse than every run of 32eb72d9, in rate and in p99. The generator's own CPU time rose there too, to 93 µs from 67 to 72. The cause was not investigated.
+Against 1c522974 in the series above, the medians are 1.01, 0.98, 0.99 and 0.92, and all ranges overlap.
