@@ -161,3 +161,22 @@ The virtual CPUs waited 8 s for the physical host in the first run of 32eb72d9, 
 
 The second run of `hot-stock` was worse than every run of 32eb72d9, in rate and in p99. The generator's own CPU time rose there too, to 93 µs from 67 to 72. The cause was not investigated.
 Against 1c522974 in the series above, the medians are 1.01, 0.98, 0.99 and 0.92, and all ranges overlap.
+
+## A slow machine at f659b7be
+
+[Performance](../docs/performance.md#a-slow-machine) has the commands and the two runs that gave results. The older commits did not run again: 32eb72d9's figures are from 12 CPUs of a busy host, and 8a2ded4e's from the same kind of host as these.
+Ratios are the p99 on healthy shards with the fault, over that without.
+
+| Scenario | 32eb72d9 | 8a2ded4e | f659b7be | Target |
+|---|---|---|---|---|
+| `slow-200`, writes | 5.2 to 9.1 | 1.5; 1.3 | 0.8; 1.3 | 1.5 |
+| `slow-200`, point reads | 5.2 to 8.8 | 1.6; 1.7 | 0.9; 1.2 | 1.5 |
+| `slow-200+aggregates`, writes | 6.7 | 1.5; 1.4 | 2.1; 1.8 | 1.5 |
+| `slow-200+small-pool`, main pool | 76; 65 | 10.0; 10.3 | 5.1; 7.3 | 3 |
+| `deep-cursors`, writes | 10, at 820 pages a second | Not run | 2.0; 1.8, at 680 and 606 a second | 1.5 |
+| `tenth-speed+standbys`, goodput | 42% | Not run | 99%; 100% | 95% |
+| `cold-start`, backlog | 34 s, of up to 8.9 s | Not run | 14 s, of up to 3.7 s; 26 s, of up to 6.3 s | 5 s, of up to 1 s |
+
+**`slow-200+aggregates` is worse than at 8a2ded4e in both runs**, and its ceiling was 52,000 to 53,000 ops/s against 60,000 to 63,000. The two commits ran on different virtual machines, so the cause can be the host or the code.
+
+The baseline of `cold-start` is that of the `deep-cursors` before it. The summary of run 2 of `tenth-speed+standbys` lost its timeline, because it could not format a second without a p99.
