@@ -201,3 +201,27 @@ The other long tests passed on `511a5782`. The 100,000 statements had no differe
 
 Not covered: time bounds, including P8's and P10's; separate machines; TLS; Debezium; publications by bucket range; TRUNCATE and added columns in the stream; the end of the retention;
 LISTEN and NOTIFY; clock faults together with standby reads or exchanges; an upgrade on many hosts; and more than about 5,000 operations a second.
+
+### Repeat after the last fixes
+
+Another model reviewer that wrote none of the code repeated the main runs on `f659b7be`, once each, on 8 cores of a busy host. **It found no lost write, no wrong answer and no hang.**
+
+| Run | Operations | Faults | Result |
+|---|--:|--:|---|
+| `verify` with the stream, standbys, all faults; 86 moves, 6 resizes, 21 switchovers, 7 placement changes | 489,704 | 80 | No violation in 33,839 stream transactions |
+| Python, backup, 9 placement changes, 15 moves, 12 switchovers | 21,159 | 22 | No violation, also in 301 exchanges, 794 index pages, the subscriber and the restored point |
+| Python, zones, 14 moves | 12,859 | 3 zones, 9 pauses | No violation. All shards accepted writes again after 2 to 7 s |
+
+It also tested three fixes directly, on 3 shards without faults, with scripts that are not in the repository.
+
+| Fix | Test | Result |
+|---|---|---|
+| `b5c24c41` | 18 placement changes, each followed by ALTER and by another table's change and DROP, beside transfers | 10,260 statements that read after a write or lock were right, without an error. Of 1,463 REPEATABLE READ transactions, 112 got `40001` around the DDL, and the others were right |
+| `b5c24c41` | Three kinds of change, each followed by ADD COLUMN, RENAME or DROP, across open snapshots and a blocked statement | Each snapshot from before the change got `40001`. Later snapshots and the blocked statement read all rows |
+| `dd19a263` | Deletes with SET NULL, CASCADE and a trigger that reads a busy reference table, with bucket 0 on the last shard | No error in 938 deletes from one table. The copies were equal, and each acknowledged write applied once |
+| `dd19a263` | The same with deletes from two tables and updates of their common child, partly during three moves of bucket 0 | The same answers, but 44 of 1,139 deletes got the documented `40P01`, 38 of them in autocommit |
+| `b6e14873` | `up` with a `postmaster.pid` that names another live process of the server's account | The shard started with its rows |
+
+The first run of the reference test used up its keys in the first phase, and is not counted. In the second, `pg_locks` showed the repeated write's table lock in 1,130 of 1,432 samples.
+
+Not covered: a saturated page cache loop (`c9becdf5`), the exact interleavings of `3a26907e`, and a slowly read frame (`b68e32f0`). Those diffs were only read, and their code ran in the runs above.
