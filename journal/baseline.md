@@ -180,3 +180,22 @@ Ratios are the p99 on healthy shards with the fault, over that without.
 **`slow-200+aggregates` is worse than at 8a2ded4e in both runs**, and its ceiling was 52,000 to 53,000 ops/s against 60,000 to 63,000. The two commits ran on different virtual machines, so the cause can be the host or the code.
 
 The baseline of `cold-start` is that of the `deep-cursors` before it. The summary of run 2 of `tenth-speed+standbys` lost its timeline, because it could not format a second without a p99.
+
+## Standard tools at f659b7be
+
+[Performance](../docs/performance.md#pgbench-sysbench-and-tpc-c) has the commands. 32eb72d9 ran with the scripts of f659b7be, once, between runs 1 and 2.
+Three runs of each commit were planned, but a limit of 18 minutes ended the series in run 3. Transactions per second; every consistency check passed.
+
+| Workload | 32eb72d9 | f659b7be, run 1 | Run 2 | Run 3 | Run 2 over 32eb72d9 |
+|---|--:|--:|--:|--:|--:|
+| `tpcc` | 521 | 487 | 842 | Not run | 1.62 |
+| `tpcb-like` | 1,404 | 650 | 2,054 | 2,146 | 1.46 |
+| `oltp_point_select` | 22,617 | 20,398 | 37,562 | 18,646 | 1.66 |
+| `oltp_read_write` | 562 | 305 | 530 | Not run | 0.94 |
+| Wait of the virtual CPUs for the physical host, s | 1.8 | 75.5 | 0.2 | 23.3 | |
+
+**These runs establish neither a gain nor a regression.** Run 1 was slower than 32eb72d9 in every workload, and run 3 in `oltp_point_select`, but both waited for the physical host.
+`oltp_read_write` was slower than 32eb72d9 in both runs, the quiet one included, so it should be repeated first.
+
+The earlier figures, at 90519b71 on another, loaded host, had ratios to PostgreSQL of 0.47 and 0.26 for `tpcc`, 0.19 for `tpcb-like`, 0.40 for `oltp_point_select` and 0.09 for `oltp_read_write`.
+PostgreSQL was faster there, with 156,267 to 197,808 point selects a second, so the rates are not comparable.
